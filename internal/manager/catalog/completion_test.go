@@ -55,8 +55,8 @@ func TestOrphansOfACompletedUploadAreSearchedButNotThoseOfAnOpenOne(t *testing.T
 		request := &pb.CloseUploadRequest{Token: token, Completed: true, OrphanDepotNumbers: []uint32{1}}
 		s.MustPropose(s.ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: request}})
 	}
-	for _, epoch := range []uint64{s.token.GetEpoch(), s.token.GetEpoch() + 100} {
-		closeWithOrphans(&pb.UploadToken{Id: 1 << 40, Epoch: epoch})
+	for _, epoch := range []uint64{s.token.GetGeneration(), s.token.GetGeneration() + 100} {
+		closeWithOrphans(&pb.UploadToken{Id: 1 << 40, Generation: epoch})
 	}
 	depots, err := s.GetView().ListDepotsWithOrphans()
 	require.NoError(t, err)

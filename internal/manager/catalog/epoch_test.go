@@ -136,9 +136,9 @@ func TestTreeUploadCannotContinueInALaterEpoch(t *testing.T) {
 	require.NoError(t, err)
 	f.StartEpoch()
 	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(tree)))
-	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(&pb.UploadToken{Id: 999, Epoch: 999})), "opened after the backup")
+	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(&pb.UploadToken{Id: 999, Generation: 999})), "opened after the backup")
 	const higherRevision = 2*consensus.EpochLength + 1
-	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(&pb.UploadToken{Id: higherRevision, Epoch: higherRevision})), "opened after a restore that chose a higher epoch")
+	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(&pb.UploadToken{Id: higherRevision, Generation: higherRevision})), "opened after a restore that chose a higher epoch")
 	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(file)), "its client may have started again since the backup")
 	require.NoError(t, completeUpload(stream.GetToken()))
 	require.NoError(t, completeUpload(openUpload("/file", pb.UploadKind_UPLOAD_KIND_FILE)))

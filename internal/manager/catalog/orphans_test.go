@@ -15,7 +15,7 @@ import (
 // getAllocationID returns the allocation of the first extent of update on depot 1.
 func (s session) getAllocationID(update *pb.FileUpdate) exnode.AllocationID {
 	seed := exnode.KeySeed(update.GetExtents()[0].GetReplicas()[0].GetKeySeed())
-	return seed.DeriveManageKey(s.token.GetEpoch(), string(update.GetPath()), 0).AllocationID()
+	return seed.DeriveManageKey(s.token.GetGeneration(), string(update.GetPath()), 0).AllocationID()
 }
 
 // findOrphans returns the orphans among the allocations of updates on depot 1.
@@ -24,7 +24,7 @@ func (s session) findOrphans(updates ...*pb.FileUpdate) []exnode.AllocationID {
 	for _, update := range updates {
 		tagged = append(tagged, s.getAllocationID(update))
 	}
-	orphans, err := s.GetView().FindOrphans(1, []uint64{s.token.GetEpoch()}, tagged)
+	orphans, err := s.GetView().FindOrphans(1, []uint64{s.token.GetGeneration()}, tagged)
 	require.NoError(s.t, err)
 	return orphans
 }

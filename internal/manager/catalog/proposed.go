@@ -22,7 +22,7 @@ func ListProposedReplicas(entry consensus.Entry) ([]replication.Replica, error) 
 	}
 	var replicas []replication.Replica
 	for _, update := range command.GetSaveFiles().GetFiles() {
-		extents, _ := replication.DecodeStoredExtents(update, command.GetSaveFiles().GetToken().GetEpoch())
+		extents, _ := replication.DecodeStoredExtents(update, command.GetSaveFiles().GetToken().GetGeneration())
 		for _, extent := range extents {
 			replicas = append(replicas, extent.Replicas...)
 		}

@@ -35,7 +35,7 @@ func TestCommitAppliesTheHealthRule(t *testing.T) {
 	s.AdvanceTime(time.Minute)
 	minLease := int64(catalog.DefaultSettings.MinLease)
 	absent := catalogtest.NewFile("/absent", 1)
-	absentKey := exnode.KeySeed(absent.Extents[0].Replicas[0].KeySeed).DeriveManageKey(s.token.GetEpoch(), "/absent", 0)
+	absentKey := exnode.KeySeed(absent.Extents[0].Replicas[0].KeySeed).DeriveManageKey(s.token.GetGeneration(), "/absent", 0)
 
 	for name, result := range map[string]*pb.FileResult{
 		"two replicas":         s.saveFile(newCommitUpdate("/two", 1, catalogtest.NewExtent(0, 1, 2))),

@@ -206,7 +206,7 @@ func (c *shapedCluster) saveExtents(extentCount int, extentLength int64, lost *s
 		extent.Replicas = []*pb.StoredReplica{{DepotNumber: uint32(lost.number), KeySeed: lostSeed[:]}}
 		for _, source := range chooseSources(index) {
 			seed := exnode.NewKeySeed()
-			digest := c.store(source, seed.DeriveManageKey(token.GetEpoch(), "/file", extent.Offset), data)
+			digest := c.store(source, seed.DeriveManageKey(token.GetGeneration(), "/file", extent.Offset), data)
 			extent.Digest = digest[:]
 			extent.Replicas = append(extent.Replicas, &pb.StoredReplica{DepotNumber: uint32(source.number), KeySeed: seed[:]})
 		}

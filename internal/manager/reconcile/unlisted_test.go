@@ -40,10 +40,10 @@ func TestOnlyAllocationsThatCannotBeListedAreReclaimed(t *testing.T) {
 		key     exnode.ReadKey
 		isFreed bool
 	}{
-		"the tag of an ended upload": {f.storeUnlisted(ended.GetEpoch(), time.Hour), true},
+		"the tag of an ended upload": {f.storeUnlisted(ended.GetGeneration(), time.Hour), true},
 		"a copy that was listed":     {f.storeUnlisted(reclaim.EncodeCopyTag(copyLease), time.Hour), true},
-		"the tag of an open upload":  {f.storeUnlisted(open.GetEpoch(), time.Hour), false},
-		"the tag of a future upload": {f.storeUnlisted(open.GetEpoch()+1000, time.Hour), false},
+		"the tag of an open upload":  {f.storeUnlisted(open.GetGeneration(), time.Hour), false},
+		"the tag of a future upload": {f.storeUnlisted(open.GetGeneration()+1000, time.Hour), false},
 		"a running copy":             {f.storeUnlisted(reclaim.EncodeCopyTag(copyLease), copyLease), false},
 		"no tag":                     {f.storeUnlisted(0, time.Hour), false},
 	}

@@ -238,7 +238,7 @@ func (s *simulation) storeFile(depot *simulatedDepot, extentCount int) *pb.Comma
 	defer depot.mutex.Unlock()
 	for index := range extentCount {
 		extent := catalogtest.NewExtent(index, uint32(slices.Index(s.depots, depot)+1))
-		key := exnode.KeySeed(extent.GetReplicas()[0].GetKeySeed()).DeriveManageKey(s.token.GetEpoch(), path, extent.GetOffset())
+		key := exnode.KeySeed(extent.GetReplicas()[0].GetKeySeed()).DeriveManageKey(s.token.GetGeneration(), path, extent.GetOffset())
 		depot.deadlines[key] = time.Now().Add(testMaxLease)
 		update.Extents = append(update.Extents, extent)
 	}

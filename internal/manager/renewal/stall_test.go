@@ -25,7 +25,7 @@ func (s *simulation) storeUnlistedFile(depot *simulatedDepot) (keys []exnode.Man
 	depot.mutex.Lock()
 	defer depot.mutex.Unlock()
 	for _, extent := range update.GetExtents() {
-		key := exnode.KeySeed(extent.GetReplicas()[0].GetKeySeed()).DeriveManageKey(s.token.GetEpoch(), string(update.GetPath()), extent.GetOffset())
+		key := exnode.KeySeed(extent.GetReplicas()[0].GetKeySeed()).DeriveManageKey(s.token.GetGeneration(), string(update.GetPath()), extent.GetOffset())
 		keys, depot.deadlines[key] = append(keys, key), time.Now().Add(testSettings.MinLease)
 	}
 	return keys, command

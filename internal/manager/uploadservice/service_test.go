@@ -73,7 +73,7 @@ func (f fixture) storeExtent(path string, leaseDuration time.Duration, depotNumb
 }
 
 func (f fixture) deriveKey(path string, replica *pb.StoredReplica) exnode.ManageKey {
-	return exnode.KeySeed(replica.GetKeySeed()).DeriveManageKey(f.token.GetEpoch(), path, 0)
+	return exnode.KeySeed(replica.GetKeySeed()).DeriveManageKey(f.token.GetGeneration(), path, 0)
 }
 
 func (f fixture) newRequest(update *pb.FileUpdate) *pb.SaveFilesRequest {

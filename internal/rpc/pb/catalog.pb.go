@@ -1932,7 +1932,7 @@ func (*CollectEntriesCommand) Descriptor() ([]byte, []int) {
 type DequeueFreesCommand struct {
 	state         protoimpl.MessageState       `protogen:"open.v1"`
 	Batches       []*DequeueFreesCommand_Batch `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
-	OrphanBatches []*DequeueFreesCommand_Batch `protobuf:"bytes,2,rep,name=orphan_batches,json=orphanBatches,proto3" json:"orphan_batches,omitempty"` // revision is the upload epoch
+	OrphanBatches []*DequeueFreesCommand_Batch `protobuf:"bytes,2,rep,name=orphan_batches,json=orphanBatches,proto3" json:"orphan_batches,omitempty"` // revision is the upload generation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -190,11 +190,11 @@ func (DirectoryProgress) EnumDescriptor() ([]byte, []int) {
 }
 
 // UploadToken names one client's tenure of an upload. Resuming the upload
-// starts a new epoch, and requests with an earlier one fail with aborted.
+// starts a new generation, and requests with an earlier one fail with aborted.
 type UploadToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // unique in the catalog, an input of every manage key, and the tag of every allocation
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"` // unique in the catalog, an input of every manage key, and the tag of every allocation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,9 +236,9 @@ func (x *UploadToken) GetId() uint64 {
 	return 0
 }
 
-func (x *UploadToken) GetEpoch() uint64 {
+func (x *UploadToken) GetGeneration() uint64 {
 	if x != nil {
-		return x.Epoch
+		return x.Generation
 	}
 	return 0
 }
@@ -747,7 +747,7 @@ type SaveFilesRequest struct {
 	ConfirmTimeoutNanos int64 `protobuf:"varint,4,opt,name=confirm_timeout_nanos,json=confirmTimeoutNanos,proto3" json:"confirm_timeout_nanos,omitempty"`
 	// Depots that the client has found silent. The manager does not wait for them, nor count their replicas.
 	SilentDepotNumbers []uint32 `protobuf:"varint,5,rep,packed,name=silent_depot_numbers,json=silentDepotNumbers,proto3" json:"silent_depot_numbers,omitempty"`
-	// The highest revision among the upload's epoch and its responses. A manager that has applied it
+	// The highest revision among the upload's generation and its responses. A manager that has applied it
 	// knows the registered extents without a linearizable read. Zero always asks for that read.
 	ObservedRevision uint64            `protobuf:"varint,6,opt,name=observed_revision,json=observedRevision,proto3" json:"observed_revision,omitempty"`
 	Completion       *UploadCompletion `protobuf:"bytes,7,opt,name=completion,proto3" json:"completion,omitempty"`
@@ -2537,10 +2537,12 @@ var File_depotfs_v1_upload_proto protoreflect.FileDescriptor
 const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\n" +
 	"\x17depotfs/v1/upload.proto\x12\n" +
-	"depotfs.v1\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
+	"depotfs.v1\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/types.proto\"=\n" +
 	"\vUploadToken\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf0\x03\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"\xf0\x03\n" +
 	"\x11OpenUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +

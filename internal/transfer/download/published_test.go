@@ -88,7 +88,7 @@ func (f *scriptFixture) storeFile(remotePath, content string) *pb.FileUpdate {
 	file.Commit.Size, file.Commit.Attributes.ModTimeSeconds = int64(len(content)), time.Now().Unix()
 	file.Extents[0].Length, file.Extents[0].Digest = int64(len(content)), digest[:]
 	for _, replica := range file.Extents[0].GetReplicas() {
-		key := exnode.KeySeed(replica.GetKeySeed()).DeriveManageKey(f.run.GetToken().GetEpoch(), remotePath, 0)
+		key := exnode.KeySeed(replica.GetKeySeed()).DeriveManageKey(f.run.GetToken().GetGeneration(), remotePath, 0)
 		f.network.StoreAllocation(key.ReadKey(), []byte(content))
 	}
 	return file

@@ -110,7 +110,7 @@ func (c *Cluster) SaveFile(path string, extentCount int, depots ...catalog.Depot
 		rand.Read(data)
 		for _, number := range depots {
 			seed := exnode.NewKeySeed()
-			digest := c.Depots[number].Store(seed.DeriveManageKey(token.GetEpoch(), path, extent.Offset), data)
+			digest := c.Depots[number].Store(seed.DeriveManageKey(token.GetGeneration(), path, extent.Offset), data)
 			extent.Digest, extent.Replicas = digest[:], append(extent.Replicas, &pb.StoredReplica{DepotNumber: uint32(number), KeySeed: seed[:]})
 		}
 		update.Extents = append(update.Extents, extent)

@@ -16,7 +16,7 @@ func (r *Reader) GetEpoch() uint64 { return uint64(r.revision) / consensus.Epoch
 
 // PredatesEpoch reports whether an upload's token is from before the last restore or recovery, which may have chosen a lower epoch.
 func (r *Reader) PredatesEpoch(token *pb.UploadToken) bool {
-	return token.GetEpoch()/consensus.EpochLength != r.GetEpoch() && !r.PredatesFormat(4)
+	return token.GetGeneration()/consensus.EpochLength != r.GetEpoch() && !r.PredatesFormat(4)
 }
 
 // RecordDiscardedRevisions remembers the revisions that a restore or recovery has skipped, if t is the first command after one.

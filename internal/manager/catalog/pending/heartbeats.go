@@ -35,7 +35,7 @@ func (t *Transaction) RecordHeartbeats(command *pb.RecordHeartbeatsCommand) erro
 		upload, found, err := t.GetUpload(core.UploadID(heartbeat.GetToken().GetId()))
 		if err != nil {
 			return err
-		} else if found && upload.Generation == heartbeat.GetToken().GetEpoch() && upload.acceptsPlainHeartbeat() {
+		} else if found && upload.Generation == heartbeat.GetToken().GetGeneration() && upload.acceptsPlainHeartbeat() {
 			upload.LastHeartbeat, upload.Progress = t.Time(), cmp.Or(heartbeat.GetProgress(), upload.Progress)
 			t.WriteUpload(upload)
 		}

@@ -136,7 +136,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 	record, err := rowstore.DecodeMessage[pb.UploadRecord](suffix, value)
 	return Upload{
 		ID:                core.UploadID(record.GetToken().GetId()),
-		Generation:        record.GetToken().GetEpoch(),
+		Generation:        record.GetToken().GetGeneration(),
 		Owner:             record.GetOwner(),
 		Root:              string(record.GetRoot()),
 		Source:            record.GetSource(),
@@ -162,7 +162,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 
 // EncodeToken returns what the current client presents with each request.
 func (u Upload) EncodeToken() *pb.UploadToken {
-	return &pb.UploadToken{Id: uint64(u.ID), Epoch: u.Generation}
+	return &pb.UploadToken{Id: uint64(u.ID), Generation: u.Generation}
 }
 
 // WriteUpload stores an upload, in its row and in memory.
@@ -218,7 +218,7 @@ func (r *Reader) RequireUpload(token *pb.UploadToken, user string) (Upload, erro
 		err = r.rejectEndedUpload(core.UploadID(token.GetId()))
 	case upload.Owner != user:
 		err = core.Reject(connect.CodePermissionDenied, "upload %d belongs to %s, not to %s", upload.ID, upload.Owner, user)
-	case upload.Generation != token.GetEpoch():
+	case upload.Generation != token.GetGeneration():
 		err = core.Reject(connect.CodeAborted, "another client has resumed the upload of %q", upload.Root)
 	}
 	return upload, err

@@ -171,7 +171,7 @@ func countCommitted(response *pb.SaveFilesResponse) (commitCount uint32) {
 // closeEndedGeneration handles the CloseUpload of a client whose generation has already ended, as by a completion or a move.
 func (t *Transaction) closeEndedGeneration(request *pb.CloseUploadRequest) (err error) {
 	if len(request.GetOrphanDepotNumbers()) > 0 && !t.IsFormat1Command {
-		err = t.enqueueOrphansIfEnded(request.GetOrphanDepotNumbers(), request.GetToken().GetEpoch())
+		err = t.enqueueOrphansIfEnded(request.GetOrphanDepotNumbers(), request.GetToken().GetGeneration())
 	}
 	if request.GetCompleted() {
 		return cmp.Or(err, t.completeEndedUpload(core.UploadID(request.GetToken().GetId())))

@@ -99,7 +99,7 @@ func (f *fixture) purgeAndListTrash(shortages ...Shortage) (paths []string) {
 		f.runPurger(purger, f.newFindings(shortages...))
 		for upload, err := range f.Catalog.GetView().ScanActiveUploads() {
 			require.NoError(f.t, err)
-			if token := (&pb.UploadToken{Id: uint64(upload.ID), Epoch: upload.Generation}); upload.RemainingBytes > 0 {
+			if token := (&pb.UploadToken{Id: uint64(upload.ID), Generation: upload.Generation}); upload.RemainingBytes > 0 {
 				f.sendUploadHeartbeat(&pb.UpdateUploadRequest{Token: token, RemainingBytes: upload.RemainingBytes})
 			}
 		}

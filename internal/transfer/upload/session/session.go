@@ -156,12 +156,12 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())
 	s.answeredAt.Store(new(time.Now()))
 	s.saver.requestLimit = min(baseSaveRequests+int(s.openLatency/latencyPerSaveRequest), maxSaveRequests)
-	s.saver.observeRevision(s.token.GetEpoch())
+	s.saver.observeRevision(s.token.GetGeneration())
 	s.parent = ctx
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.schedulers = schedulerSet{ctx: s.ctx, byPolicy: map[string]*replicate.Scheduler{}, config: replicate.Config{
 		Depots: cluster.Depots, Network: cluster.Network, Candidates: s.readDirectory(s.depots),
-		WriterSite: cluster.Site, Tag: s.token.GetEpoch(), Timeout: cluster.Timeout,
+		WriterSite: cluster.Site, Tag: s.token.GetGeneration(), Timeout: cluster.Timeout,
 		GetRemainingBytes: s.reservation.getRemainingBytes,
 		OnSent:            s.addSentBytes,
 	}}
