@@ -42,11 +42,7 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 			}
 		}
 		if len(deficient) == 0 {
-			for _, batch := range batches {
-				if batch.reportProgress(batch.byteCount); batch.OnRegistered != nil {
-					batch.OnRegistered()
-				}
-			}
+			reportRegistered(batches)
 			return reply, nil
 		}
 
@@ -66,6 +62,14 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 		}
 		if err != nil {
 			return saveReply{}, err
+		}
+	}
+}
+
+func reportRegistered(batches []*submittedBatch) {
+	for _, batch := range batches {
+		if batch.reportProgress(batch.byteCount); batch.OnRegistered != nil {
+			batch.OnRegistered()
 		}
 	}
 }

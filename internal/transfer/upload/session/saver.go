@@ -194,12 +194,13 @@ func (s *Session) sendBatch(batch []*queuedUpdate) {
 	} else if err == nil {
 		err = s.sendOwnRequest(batch)
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		return
-	} else if !s.options.IsShared {
+	case !s.options.IsShared:
 		s.fail(err)
 		err = s.Err()
-	} else if !isRefusal(err) {
+	case !isRefusal(err):
 		s.fail(err) // an earlier cause would say nothing about this request
 	}
 	for _, queued := range batch {
