@@ -12,12 +12,8 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-const (
-	// maxRecordCount bounds the memory of the records. The oldest are dropped, so a rename or a restore may repeat those units.
-	maxRecordCount = 1 << 20
-	// minCompactedLineCount is the length from which a log is rewritten, once most of it is outdated.
-	minCompactedLineCount = 4096
-)
+// minCompactedLineCount is the length from which a log is rewritten, once most of it is outdated.
+const minCompactedLineCount = 4096
 
 // Digest identifies the names and contents in a unit, wherever that is. It is zero for no unit.
 type Digest uint64
@@ -56,13 +52,13 @@ func (n *recordNode) visitTree(nodePath string, visit func(string, *recordNode))
 	}
 }
 
-// recordTree has the records by path, so that a rename moves a single node.
+// recordTree has the records by path, so that a rename moves a single node. It keeps those of removed
+// units, which a restore may bring back, and so takes about 100 bytes of memory for each path that was delivered.
 type recordTree struct {
 	root recordNode
 	log  RecordLog
 	// lineCount is the length of the log, which is compacted at nextCheckLineCount if that halves it.
 	lineCount, nextCheckLineCount int
-	maxCount                      int
 	discardsLog                   bool
 }
 
@@ -139,39 +135,24 @@ func (t *recordTree) compactIfDue() {
 	if t.lineCount < max(minCompactedLineCount, t.nextCheckLineCount) {
 		return
 	}
-	var revisions []exnode.Version
-	t.root.visitTree("/", func(_ string, node *recordNode) { revisions = append(revisions, node.LinkRevision) })
-	if isFull := len(revisions) > t.maxCount; isFull || t.lineCount > 2*len(revisions) {
-		slices.Sort(revisions)
-		if droppedCount := len(revisions) - t.maxCount*3/4; isFull {
-			t.root.dropOldLeaves(revisions[droppedCount], &droppedCount)
-		}
+	nodeCount := 0
+	t.root.visitTree("/", func(string, *recordNode) { nodeCount++ })
+	if t.lineCount > 2*nodeCount {
 		t.log, t.lineCount = RecordLog{Generation: t.log.Generation + 1}, 0
 		t.root.visitTree("/", func(nodePath string, node *recordNode) { t.logRecord(nodePath, node.Record) })
 	}
-	t.nextCheckLineCount = t.lineCount + len(revisions)/4
-}
-
-// dropOldLeaves deletes up to *remainingCount nodes that have no children, and no link revision after maxRevision.
-func (n *recordNode) dropOldLeaves(maxRevision exnode.Version, remainingCount *int) {
-	for name, child := range n.children {
-		child.dropOldLeaves(maxRevision, remainingCount)
-		if *remainingCount > 0 && len(child.children) == 0 && child.LinkRevision <= maxRevision {
-			delete(n.children, name)
-			*remainingCount--
-		}
-	}
+	t.nextCheckLineCount = t.lineCount + nodeCount
 }
 
 // loadRecords returns an empty tree and false if log is incomplete or damaged.
 func loadRecords(log RecordLog) (_ *recordTree, isValid bool) {
-	t := &recordTree{maxCount: maxRecordCount, discardsLog: true, nextCheckLineCount: len(log.Tail) + 1}
+	t := &recordTree{discardsLog: true, nextCheckLineCount: len(log.Tail) + 1}
 	isValid = int64(len(log.Tail)) == log.Size
 	for line := range strings.Lines(string(log.Tail)) {
 		isValid = isValid && t.applyLine(strings.Fields(line))
 	}
 	if !isValid {
-		return &recordTree{maxCount: maxRecordCount, log: RecordLog{Generation: log.Generation + 1}}, false
+		return &recordTree{log: RecordLog{Generation: log.Generation + 1}}, false
 	}
 	t.log, t.discardsLog, t.nextCheckLineCount = log, false, 0
 	t.log.Tail = slices.Clip(log.Tail)

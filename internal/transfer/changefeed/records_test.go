@@ -23,7 +23,7 @@ func listUnitRecords(tree *recordTree) map[string]Record {
 }
 
 func TestRecordLogRebuildsTheRecordsAndStaysShort(t *testing.T) {
-	random, tree, expected := rand.New(rand.NewPCG(1, 1)), &recordTree{maxCount: maxRecordCount}, map[string]Record{}
+	random, tree, expected := rand.New(rand.NewPCG(1, 1)), &recordTree{}, map[string]Record{}
 	chooseDirectory := func() string { return "/run/" + []string{"a", "b c", "\xff%\n"}[random.IntN(3)] }
 	deleteTree := func(tree string) {
 		maps.DeleteFunc(expected, func(unit string, _ Record) bool { return exnode.IsWithin(unit, tree) })
@@ -56,15 +56,15 @@ func TestRecordLogRebuildsTheRecordsAndStaysShort(t *testing.T) {
 	require.LessOrEqual(t, loaded.lineCount, minCompactedLineCount)
 }
 
-func TestRecordsAreBoundedAndKeepTheNewest(t *testing.T) {
-	const maxCount, count = 2 * minCompactedLineCount, 6 * minCompactedLineCount
-	tree := &recordTree{maxCount: maxCount}
-	for index := range count {
-		tree.setRecord(fmt.Sprint("/", index), Record{exnode.Version(index + 1), 1})
+func TestOldestOfMillionsOfRecordsFollowsARename(t *testing.T) {
+	const recordCount = 3 << 19
+	tree := &recordTree{discardsLog: true}
+	for index := range recordCount {
+		tree.setRecord(fmt.Sprint("/run/", index), Record{exnode.Version(index + 1), 1})
 	}
-	require.LessOrEqual(t, len(tree.root.children), maxCount*5/4)
-	require.Zero(t, tree.getRecord("/0"))
-	require.NotZero(t, tree.getRecord(fmt.Sprint("/", count-maxCount/2)))
+	tree.moveTree("/run", "/renamed")
+	require.Equal(t, Record{1, 1}, tree.getRecord("/renamed/0"))
+	require.Equal(t, recordCount, len(tree.findNode("/renamed", false).children))
 }
 
 func FuzzRecordLog(f *testing.F) {
