@@ -86,5 +86,5 @@ func (f *Feed) undoMoves(e entry, moves []*pb.Removal) (_ entry, isOld bool) {
 			e.OutputPath = listing.ReplaceRoot(e.OutputPath, destination, source)
 		}
 	}
-	return e, first.GetWasInPlace() && cmp.Or(e.relativeLinkRevision, f.revision) <= f.revision
+	return e, first.GetWasInPlace() && cmp.Or(e.RelativeLinkRevision, f.revision) <= f.revision
 }

@@ -283,9 +283,9 @@ func (f *Feed) isDelivered(e entry) bool {
 
 type entry struct {
 	listing.Entry
-	relativeLinkRevision, lastRemoval exnode.Version
-	isPending, isStaged               bool
-	unit                              string // set by admitEntries
+	lastRemoval         exnode.Version
+	isPending, isStaged bool
+	unit                string // set by admitEntries
 }
 
 func (e entry) isListed() bool { return !e.isPending && !e.isStaged }
@@ -309,9 +309,7 @@ func (f *Feed) decodeEntries(files []*pb.File, depots []*pb.Depot) (entries []en
 		}
 		decoded.Path, decoded.OutputPath = f.decodePath([]byte(decoded.Path)), f.decodeOutputPath(decoded.OutputPath)
 		entries = append(entries, entry{
-			Entry: decoded, isPending: file.GetPending(), isStaged: isStaged,
-			relativeLinkRevision: exnode.Version(file.GetRelativeLinkRevision()),
-			lastRemoval:          exnode.Version(file.GetTree().GetLastRemoval()),
+			Entry: decoded, isPending: file.GetPending(), isStaged: isStaged, lastRemoval: exnode.Version(file.GetTree().GetLastRemoval()),
 		})
 	}
 	return entries, nil

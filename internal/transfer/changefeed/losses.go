@@ -35,7 +35,7 @@ func (f *Feed) updateLoss(e entry, after exnode.Version) {
 	switch known := f.backlog[e.unit]; {
 	case known == nil:
 	case !e.isDirectory():
-		if cmp.Or(e.relativeLinkRevision, e.LinkRevision) >= known.LossRevision {
+		if cmp.Or(e.RelativeLinkRevision, e.LinkRevision) >= known.LossRevision {
 			known.LossRevision = 0
 		}
 	case e.unit == e.Path && after != 0 && e.lastRemoval > max(after, e.LinkRevision) && f.overlapsUnnamedRemoval(e.Path):

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"sync"
@@ -46,8 +47,11 @@ func (c *catalog) listTree(ctx context.Context, root string, options listing.Opt
 	}
 }
 
+// newExNode gives a directory the Version at which it got its name. Neither a chmod nor a rename above it changes that.
 func (c *catalog) newExNode(ctx context.Context, entry listing.Entry) exnode.ExNode {
-	entry.Mode = getLocalMode(entry.Mode)
+	if entry.Mode = getLocalMode(entry.Mode); entry.Type == exnode.TypeDirectory {
+		entry.Version = cmp.Or(entry.RelativeLinkRevision, entry.LinkRevision)
+	}
 	return exnode.ExNode{File: entry.File, Extents: func(yield func(exnode.Extent, error) bool) {
 		c.Extents(ctx, entry)(func(extent exnode.Extent, err error) bool { return yield(extent, convertContentError(err)) })
 	}}

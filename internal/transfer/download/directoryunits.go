@@ -215,7 +215,11 @@ func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Deliv
 	}
 	var totals Result
 	hasCopy := m.tree.HasEntry(name)
-	for node, err := range m.listUnit(ctx, delivery, true, &result) {
+	nodes := m.listUnit(ctx, delivery, true, &result)
+	if name == destination.RootName && !m.ownsRoot {
+		nodes = m.separateFormerVersions(nodes)
+	}
+	for node, err := range nodes {
 		if result.err = err; err != nil {
 			break
 		}
@@ -241,7 +245,7 @@ func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Deliv
 		result.err = cmp.Or(m.tree.DiscardStaging(name), fetch.ErrContentReplaced)
 	case result.err == nil:
 		if result.err = m.tree.PublishStaging(output); result.err == nil {
-			m.reportPublished(delivery, output, totals)
+			m.recordPublished(ctx, delivery, output, totals)
 		}
 	}
 	return result
@@ -253,7 +257,13 @@ func (s *stagedUnit) recordFileResult(err error) {
 	}
 }
 
-func (m *mirror) reportPublished(delivery changefeed.Delivery, output destination.StagedOutput, totals Result) {
+func (m *mirror) recordPublished(ctx context.Context, delivery changefeed.Delivery, output destination.StagedOutput, totals Result) {
+	if output.FinalName == destination.RootName {
+		m.ownsRoot = true
+	}
+	if delivery.OutputPath != "" && (output.FinalName != destination.RootName || m.tree.GetOutputLabel(output.FinalName) != "") {
+		m.tree.SetOutputLabel(output.FinalName, formatOutputLabel(m.catalog.newExNode(ctx, delivery.Entry).File))
+	}
 	if m.results.addDeliveredFiles(totals.Files, totals.Bytes); delivery.IsIncomplete {
 		m.results.reportNotice(fmt.Sprintf("%q has lost files before its delivery, so the rest is in %q", delivery.Path, output.FinalName))
 	}

@@ -279,7 +279,7 @@ func (j *fileJob) closeFile() error {
 		}
 	}
 	if j.hasSucceeded() {
-		j.transfer.tree.RecordContent(j.localName, j.node.CheckedExtents())
+
 		j.transfer.results.addDeliveredFiles(1, j.node.Size)
 	}
 	return cmp.Or(j.err, j.missing.toError())

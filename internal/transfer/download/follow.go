@@ -114,7 +114,7 @@ func (f *follower) StartDelivery(ctx context.Context, delivery changefeed.Delive
 // isSuperseded reports whether a delivery has failed because of a change that the feed will bring.
 func isSuperseded(err error) bool {
 	code := connect.CodeOf(err)
-	return errors.Is(err, fetch.ErrContentReplaced) || code == connect.CodeAborted || code == connect.CodeNotFound
+	return errors.Is(err, fetch.ErrContentReplaced) || code == connect.CodeAborted && !errors.Is(err, errOtherVersion) || code == connect.CodeNotFound
 }
 
 // RetireCopy ends the download if it fails.

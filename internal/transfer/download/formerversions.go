@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -12,9 +13,14 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
-// outputCopy is an existing local copy of the published directory that the listing of a plain download has reached.
+// errOtherVersion means that LOCAL itself has entries of another version of the output, which cannot be told from the user's.
+var errOtherVersion = errors.New("move those away, or use a new directory")
+
+// outputCopy is an existing local copy of the published directory that a listing has reached.
 type outputCopy struct {
 	output exnode.File
+	// label is the version that an earlier download has recorded on the copy, or "".
+	label string
 	// isDirectory has the output's entries so far, and isUnreadable those whose children are unknown, by local name.
 	isDirectory, isUnreadable map[string]bool
 	// deferred has the entries from the first one that the copy lacks or has in another state. differingName is one of the latter.
@@ -41,13 +47,31 @@ func (t *treeDownload) separateFormerVersions(nodes iter.Seq2[exnode.ExNode, err
 				return
 			}
 			if outputPath == "" && node.OutputPath != "" && node.Type == exnode.TypeDirectory && t.options.OnDryRun == nil && t.tree != nil {
-				if outputPath = node.Path; t.tree.HasChildren(t.getLocalName(outputPath)) {
-					current = &outputCopy{output: node.File, isDirectory: map[string]bool{}, isUnreadable: map[string]bool{}}
-				}
+				outputPath, current = node.Path, t.openOutputCopy(node.File)
 			}
 		}
 		t.finishOutputCopy(current, yield)
 	}
+}
+
+// formatOutputLabel takes a directory from catalog.newExNode. Of one from a portable exNode, only the time is known.
+func formatOutputLabel(output exnode.File) string {
+	return fmt.Sprint(output.Version, output.ModTime.UnixNano())
+}
+
+// openOutputCopy returns nil if the copy is empty.
+func (t *treeDownload) openOutputCopy(output exnode.File) *outputCopy {
+	name := t.getLocalName(output.Path)
+	if !t.tree.HasChildren(name) {
+		t.tree.SetOutputLabel(name, formatOutputLabel(output))
+		return nil
+	}
+	return &outputCopy{output: output, label: t.tree.GetOutputLabel(name), isDirectory: map[string]bool{}, isUnreadable: map[string]bool{}}
+}
+
+// hasOtherLabel reveals another version even if the output has changed none of the copy's files.
+func (c *outputCopy) hasOtherLabel() bool {
+	return c.label != "" && c.label != formatOutputLabel(c.output)
 }
 
 // deferEntry records an entry of the output, and reports whether its download must wait for finishOutputCopy.
@@ -71,10 +95,10 @@ func (t *treeDownload) deferEntry(current *outputCopy, node exnode.ExNode) bool 
 
 // finishOutputCopy reports whether the listing may continue. current may be nil.
 func (t *treeDownload) finishOutputCopy(current *outputCopy, yield func(exnode.ExNode, error) bool) bool {
-	if current == nil || len(current.deferred) == 0 {
+	if current == nil || len(current.deferred) == 0 && !current.hasOtherLabel() {
 		return true
 	}
-	if err := t.moveExtraEntries(current); err != nil {
+	if err := t.separateExtraEntries(current); err != nil {
 		yield(exnode.ExNode{}, err)
 		return false
 	}
@@ -86,14 +110,10 @@ func (t *treeDownload) finishOutputCopy(current *outputCopy, yield func(exnode.E
 	return true
 }
 
-// moveExtraEntries moves nothing out of a directory that the user has named, which may hold anything.
-func (t *treeDownload) moveExtraEntries(current *outputCopy) (err error) {
-	tree, name := t.tree, t.getLocalName(current.output.Path)
-	isUsersDirectory := name == destination.RootName && t.parentDirectory == ""
-	if isUsersDirectory && current.differingName == "" {
-		return nil
-	}
-	extras := tree.ListExtraEntries(name, func(entryName string, isDirectory bool) bool {
+// separateExtraEntries moves nothing out of a directory that the user has named, which may hold anything.
+func (t *treeDownload) separateExtraEntries(current *outputCopy) error {
+	name := t.getLocalName(current.output.Path)
+	extras := t.tree.ListExtraEntries(name, func(entryName string, isDirectory bool) bool {
 		for parent := path.Dir(entryName); len(current.isUnreadable) > 0 && parent != destination.RootName; parent = path.Dir(parent) {
 			if current.isUnreadable[parent] {
 				return false
@@ -102,14 +122,30 @@ func (t *treeDownload) moveExtraEntries(current *outputCopy) (err error) {
 		isRemoteDirectory, exists := current.isDirectory[entryName]
 		return (!exists || isRemoteDirectory != isDirectory) && t.IsSelected(path.Join(t.remoteRoot, entryName), isDirectory)
 	})
-	switch {
-	case len(extras) == 0:
+	if len(extras) > 0 && name == destination.RootName && t.parentDirectory == "" {
+		if current.differingName == "" && !current.hasOtherLabel() {
+			return nil
+		}
+		return connect.NewError(connect.CodeAborted, fmt.Errorf("%s has another version of %q, and entries that the published output %q lacks, such as %q; %w",
+			t.directory, cmp.Or(current.differingName, path.Base(t.remoteRoot)), t.remoteRoot, extras[0], errOtherVersion))
+	}
+	isWhole := len(t.options.Include)+len(t.options.Exclude) == 0
+	if isWhole {
+		t.tree.RemoveOrphanedPartials(name, current.isDirectory)
+	}
+	err := t.moveExtraEntries(name, extras, current.output.Tree.Version)
+	if err == nil && isWhole {
+		t.tree.SetOutputLabel(name, formatOutputLabel(current.output))
+	}
+	return err
+}
+
+func (t *treeDownload) moveExtraEntries(name string, extras []string, version exnode.Version) (err error) {
+	if len(extras) == 0 {
 		return nil
-	case isUsersDirectory:
-		return connect.NewError(connect.CodeAborted, fmt.Errorf(
-			"%s has another version of %q, and entries that the published output %q lacks, such as %q; "+
-				"move those away, or use a new directory", t.directory, current.differingName, t.remoteRoot, extras[0]))
-	case name == destination.RootName:
+	}
+	tree := t.tree
+	if name == destination.RootName {
 		if tree, err = destination.OpenTree(t.parentDirectory, destination.Options{Syncer: t.syncer, OnWarning: func(string) {}}); err != nil {
 			return err
 		}
@@ -119,7 +155,7 @@ func (t *treeDownload) moveExtraEntries(current *outputCopy) (err error) {
 			extras[index] = path.Join(name, extras[index])
 		}
 	}
-	numberedName, err := tree.MoveExtraEntries(name, extras, current.output.Tree.Version)
+	numberedName, err := tree.MoveExtraEntries(name, extras, version)
 	if err == nil {
 		t.results.reportNotice(fmt.Sprintf("The entries of %q that the published output lacks are now in %q", name, numberedName))
 	}

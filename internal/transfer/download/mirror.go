@@ -32,6 +32,8 @@ type mirror struct {
 	isMatch     func(unit string, file exnode.File) bool
 	retired     map[string]*retiredCopy // by local name
 	reportError func(error)
+	// ownsRoot means that the delivery log has the names that an earlier version of the root has brought.
+	ownsRoot bool
 	// onRetired reports whether a retired copy may be pruned.
 	onRetired func(name, formerName string) bool
 }
@@ -42,7 +44,7 @@ func newMirror(consumer changefeed.Consumer, t *treeDownload, feed *changefeed.F
 	return mirror{
 		treeDownload: t, feed: feed, consumer: consumer, retired: map[string]*retiredCopy{}, reportError: reportError, onRetired: func(_, _ string) bool { return true },
 		prefetched: map[string]*stagedUnit{}, completionBytes: semaphore.NewWeighted(maxCompletionBytes),
-		isMatch: func(string, exnode.File) bool { return false },
+		isMatch: func(string, exnode.File) bool { return false }, ownsRoot: deliveryLogPath != "",
 	}
 }
 

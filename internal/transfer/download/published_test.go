@@ -3,6 +3,7 @@ package download
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -17,12 +18,14 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/manager/fileservice/fileservicetest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
@@ -440,6 +443,99 @@ func TestReplacementIsNoLossBehindTheChangeLog(t *testing.T) {
 			f.subscribeDuring("wait", position)
 			f.requireEntries("chk/a=2 chk.~N~/b=1 log=1")
 			require.Equal(t, isLoss, len(f.notices) > 0, f.notices)
+		})
+	}
+}
+
+func requireExtendedAttributes(t *testing.T) {
+	if err := unix.Setxattr(t.TempDir(), "user.probe", []byte("1"), 0); err != nil {
+		t.Skip("the temporary directory has no extended attributes: ", err)
+	}
+}
+
+func (f *scriptFixture) getOutput(isFollower bool) error {
+	_, err := f.engine.Get(f.t.Context(), "/run/chk", f.localRoot, Options{Partial: true, Follow: isFollower})
+	return err
+}
+
+func TestRepeatedGetDetectsAVersionThatChangesNoFile(t *testing.T) {
+	requireExtendedAttributes(t)
+	for _, isFollower := range [][2]bool{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprint(isFollower), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptFixture(t)
+				f.runScript("publish /run/chk/old=1")
+				require.NoError(t, f.getOutput(isFollower[0]))
+				f.runScript("edit notes; chmod /run/chk")
+				require.NoError(t, f.getOutput(isFollower[1]))
+
+				f.runScript("publish /run/chk/new=2")
+				err := f.getOutput(isFollower[1])
+				require.ErrorIs(t, err, errOtherVersion)
+				require.Equal(t, connect.CodeAborted, connect.CodeOf(err))
+				require.Equal(t, []string{"notes", "old"}, f.listVisibleNames())
+
+				require.NoError(t, errors.Join(os.Remove(f.localRoot+"/old"), os.Remove(f.localRoot+"/notes")))
+				require.NoError(t, f.getOutput(isFollower[1]))
+				f.runScript("edit notes")
+				require.NoError(t, f.getOutput(isFollower[1]))
+				f.requireEntries("new=2 notes=user")
+			})
+		})
+	}
+}
+
+func TestOutputsMergeIntoADirectoryThatHadOtherEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		for _, script := range []string{"edit notes; publish /run/chk/old=1", "publish /run/chk/new=2"} {
+			f.runScript(script)
+			require.NoError(t, f.getOutput(false))
+		}
+		f.requireEntries("notes=user old=1 new=2")
+	})
+}
+
+func TestRepeatedGetDetectsAVersionThatChangesNoFileWithoutExtendedAttributes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		f.runScript("publish /run/chk/old=1")
+		require.NoError(t, f.getOutput(false))
+		_ = unix.Removexattr(f.localRoot, "user.depotfs.output") // it fails on a file system that has none
+		f.runScript("publish /run/chk/new=2")
+		knownbug.ExpectFailure(t, f.getOutput(false) != nil, "without extended attributes, LOCAL keeps the old version's other files")
+	})
+}
+
+func TestPartialFilesOfAReplacedVersionAreRemoved(t *testing.T) {
+	for name, test := range map[string]struct {
+		isFollower   bool
+		partialNames []string
+	}{
+		"get":                {false, []string{"old", "sub/old"}},
+		"only partial files": {false, []string{"old"}},
+		"follower":           {true, []string{"old", "sub/old"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptFixture(t)
+				killed, err := destination.OpenTree(f.localRoot, destination.Options{Syncer: destination.DeferredSyncer{}})
+				require.NoError(t, err)
+				for _, name := range test.partialNames {
+					partial := killed.NewPartial("chk/"+name, "content", 0o644)
+					require.NoError(t, partial.Write(0, []byte("1")))
+					partial.Close()
+				}
+				require.NoError(t, killed.Finish())
+				f.runScript("publish /run/chk/a=2 /run/chk/sub/new=2")
+				if test.isFollower {
+					f.startReader("/run", true)()
+				} else {
+					_, err = f.engine.Get(t.Context(), "/run", f.localRoot, Options{Partial: true})
+					require.NoError(t, err)
+				}
+				f.requireEntries("chk/a=2 chk/sub/new=2")
+			})
 		})
 	}
 }

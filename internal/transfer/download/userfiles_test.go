@@ -2,6 +2,7 @@ package download
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
@@ -147,9 +150,7 @@ func TestSubscriberKeepsAFileThatIsEditedDuringTheSyncOfItsSuccessor(t *testing.
 }
 
 func TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeen(t *testing.T) {
-	if err := unix.Setxattr(t.TempDir(), "user.probe", []byte("1"), 0); err != nil {
-		t.Skip("the temporary directory has no extended attributes: ", err)
-	}
+	requireExtendedAttributes(t)
 	for _, isEdited := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.saveFile("/run/a", []byte("1"), 64)
@@ -173,4 +174,50 @@ func TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeen(t *testing.T) {
 			f.requireLocalFiles(expected)
 		})
 	}
+}
+
+// replaceUnseenVersion has a follower deliver version 1 of /run/a and then version 3. In between, only another download sees version 2.
+func (f *fixture) replaceUnseenVersion(saveVersion func(version string), afterOtherDownload func()) {
+	saveVersion("1")
+	waitForFollower := f.startFollow(time.Minute)
+	synctest.Wait()
+	saveVersion("22")
+	f.mutex.Lock()
+	f.changes = f.changes[:len(f.changes)-1]
+	f.mutex.Unlock()
+	_, err := f.getRun(Options{})
+	require.NoError(f.t, err)
+	afterOtherDownload()
+	saveVersion("333")
+	require.NoError(f.t, waitForFollower())
+}
+
+func TestFollowerReplacesASymlinkThatOnlyAnotherDownloadHasSeen(t *testing.T) {
+	requireExtendedAttributes(t)
+	for _, isEdited := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.replaceUnseenVersion(func(target string) {
+				f.saveEntry("/run/a", exnode.Attributes{Type: exnode.TypeSymlink, LinkTarget: target, ModTime: time.Unix(1e9, 0)})
+			}, func() {
+				if isEdited {
+					require.NoError(t, errors.Join(os.Remove(f.localRoot+"/a"), os.Symlink("user", f.localRoot+"/a")))
+				}
+			})
+			target, _ := os.Readlink(f.localRoot + "/a")
+			keptTarget, _ := os.Readlink(f.localRoot + "/a.~0~")
+			require.Equal(t, "333", target)
+			require.Equal(t, map[bool]string{true: "user"}[isEdited], keptTarget)
+		})
+	}
+}
+
+func TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeenWithoutExtendedAttributes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.replaceUnseenVersion(func(content string) { f.saveFile("/run/a", []byte(content), 64) }, func() {
+			require.NoError(t, os.Chmod(f.localRoot+"/a", 0o600))
+			_ = unix.Removexattr(f.localRoot+"/a", "user.depotfs.content") // it fails on a file system that has none
+		})
+		_, err := os.Lstat(f.localRoot + "/a.~0~")
+		knownbug.ExpectFailure(t, err != nil, "without extended attributes, a follower keeps another download's version as the user's")
+	})
 }

@@ -19,8 +19,8 @@ type Entry struct {
 	FirstExtents []exnode.Extent
 	// RangeExtents are consecutive extents that overlap the byte range that was requested, if any.
 	RangeExtents []exnode.Extent
-	// LinkRevision is as in [pb.File]. It is zero in a brief listing.
-	LinkRevision exnode.Version
+	// LinkRevision and RelativeLinkRevision are as in [pb.File]. They are zero in a brief listing.
+	LinkRevision, RelativeLinkRevision exnode.Version
 
 	arrivalTimeUnixNanos, accessChangeTimeUnixNanos, nameChangeTimeUnixNanos int64
 }
@@ -233,8 +233,8 @@ func DecodeEntry(file *pb.File, depots pbconv.DepotTable, sentAt time.Time) (Ent
 	extents, err := decodeExtents(file.GetExtents(), depots, sentAt)
 	return Entry{
 		File: pbconv.DecodeFile(file), LinkRevision: exnode.Version(file.GetLinkRevision()), FirstExtents: extents,
-		accessChangeTimeUnixNanos: file.GetAccessChangeTimeUnixNanos(),
-		arrivalTimeUnixNanos:      file.GetArrivalTimeUnixNanos(), nameChangeTimeUnixNanos: file.GetTree().GetNameChangeTimeUnixNanos(),
+		RelativeLinkRevision: exnode.Version(file.GetRelativeLinkRevision()), accessChangeTimeUnixNanos: file.GetAccessChangeTimeUnixNanos(),
+		arrivalTimeUnixNanos: file.GetArrivalTimeUnixNanos(), nameChangeTimeUnixNanos: file.GetTree().GetNameChangeTimeUnixNanos(),
 	}, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,4 +46,36 @@ func (t *Tree) RemoveAbandoned(directoryName string, keptNames []string) error {
 		}
 	}
 	return err
+}
+
+// RemoveOrphanedPartials deletes the abandoned partial files and pieces below the directory name, except those of keptNames.
+func (t *Tree) RemoveOrphanedPartials(name string, keptNames map[string]bool) {
+	isKept := map[string]bool{} // by the hidden prefix, with its directory
+	for keptName := range keptNames {
+		isKept[path.Join(path.Dir(keptName), formatPartialPrefix(path.Base(keptName)))] = true
+	}
+	for directories := []string{name}; len(directories) > 0; directories = directories[1:] {
+		children, _ := t.readChildren(directories[0]) // what stays only takes space
+		for _, child := range children {
+			switch prefix := partialPrefixPattern.FindString(child.Name()); {
+			case prefix == "" && child.IsDir():
+				directories = append(directories, path.Join(directories[0], child.Name()))
+			case prefix != "" && !isKept[path.Join(directories[0], prefix)]:
+				t.removeOrphan(path.Join(directories[0], child.Name()), child.Name()[len(prefix):])
+			}
+		}
+	}
+}
+
+// removeOrphan takes a hidden entry, and the part of its name after the partial prefix.
+func (t *Tree) removeOrphan(name, suffix string) {
+	_ = t.withParent(name, func(hidden entry) error {
+		if strings.HasPrefix(suffix, piecesSuffix) {
+			t.removeFlatDirectory(hidden)
+		} else if !strings.HasPrefix(suffix, temporarySuffix) {
+			file, _ := t.unlinkAbandoned(hidden)
+			file.Close()
+		}
+		return nil
+	})
 }

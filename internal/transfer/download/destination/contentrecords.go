@@ -1,11 +1,10 @@
 package destination
 
 import (
-	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
-	"iter"
 	"math/bits"
 	"os"
 
@@ -17,8 +16,17 @@ import (
 // An edit may keep a file's size and modification time. So the log also has the file's ctime, which no edit keeps, and a digest
 // of its extents' digests. That decides once the ctime has changed, as it does with a rename, a link or a chmod too.
 
-// localExtentShift is log2 of the extent length for a file whose own extents have no common length that is a power of two.
-const localExtentShift = 26
+const (
+	// localExtentShift is log2 of the extent length for a file whose own extents have no common length that is a power of two.
+	localExtentShift = 26
+	maxExtentShift   = 62
+)
+
+// contentSummary has a digest of the digests of a file's ranges of 1<<shift bytes. That is empty if the file could not be read.
+type contentSummary struct {
+	shift  int
+	digest string
+}
 
 func newDetailRecord(stat unix.Stat_t, kind string, value any) deliveryRecord {
 	return newNameRecord(fmt.Sprintf("%d/%d.%d/%s/%v", stat.Size, stat.Mtim.Sec, stat.Mtim.Nsec, kind, value))
@@ -28,37 +36,30 @@ func newChangeTimeRecord(stat unix.Stat_t) deliveryRecord {
 	return newDetailRecord(stat, "ctime", fmt.Sprintf("%d/%d.%d", stat.Ino, stat.Ctim.Sec, stat.Ctim.Nsec))
 }
 
-// RecordContent logs that the file name, which was just published or kept, has extents. It does nothing without [Options.DeliveryLog].
-func (t *Tree) RecordContent(name string, extents iter.Seq2[exnode.Extent, error]) {
-	log := t.options.DeliveryLog
-	if log == nil {
+// recordContent logs the content of a file that was just published or kept. It does nothing without [Options.DeliveryLog].
+func (t *Tree) recordContent(final entry, summary contentSummary) {
+	if t.options.DeliveryLog == nil || summary.digest == "" {
 		return
 	}
-	stat, err := t.statEntry(name)
-	if err != nil || stat.Size == 0 {
-		return
+	if stat, err := final.stat(); err == nil && stat.Size > 0 {
+		t.options.DeliveryLog.addRecords(
+			newDetailRecord(stat, "shift", summary.shift), newDetailRecord(stat, "content", summary.digest), newChangeTimeRecord(stat))
 	}
-	shift, digest, isRegular := summarizeExtents(extents, stat.Size)
-	if !isRegular {
-		shift = localExtentShift
-		if digest, err = t.summarizeFile(name, stat.Size, shift); err != nil {
-			return
-		}
-	}
-	log.addRecords(newDetailRecord(stat, "shift", shift), newDetailRecord(stat, "content", digest), newChangeTimeRecord(stat))
 }
 
-// hasOtherContent takes a file whose size and modification time are in the log. It is false if RecordContent never saw that.
+// hasOtherContent takes a file whose size and modification time are in the log. It is false if recordContent never saw that.
 func (t *Tree) hasOtherContent(name string, stat unix.Stat_t) (isOther bool) {
 	log := t.options.DeliveryLog
 	if !hasType(stat, unix.S_IFREG) || log.hasRecord(newChangeTimeRecord(stat)) {
 		return false
 	}
-	for shift := range 63 {
+	for shift := range maxExtentShift + 1 {
 		if !log.hasRecord(newDetailRecord(stat, "shift", shift)) {
 			continue
 		}
-		if digest, err := t.summarizeFile(name, stat.Size, shift); err == nil && log.hasRecord(newDetailRecord(stat, "content", digest)) {
+		if t.testFile(name, func(file *os.File) bool {
+			return log.hasRecord(newDetailRecord(stat, "content", summarizeFile(file, stat.Size, shift).digest))
+		}) {
 			log.addRecords(newChangeTimeRecord(stat))
 			return false
 		}
@@ -67,37 +68,48 @@ func (t *Tree) hasOtherContent(name string, stat unix.Stat_t) (isOther bool) {
 	return isOther
 }
 
-// summarizeExtents is summarizeFile without reading, if every extent but the last has the length 1<<shift.
-func summarizeExtents(extents iter.Seq2[exnode.Extent, error], size int64) (shift int, digest string, isRegular bool) {
-	hasher := sha256.New()
+// testFile is false if the file name cannot be opened.
+func (t *Tree) testFile(name string, test func(*os.File) bool) (result bool) {
+	_ = t.withParent(name, func(target entry) error {
+		file, err := target.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
+		if err == nil {
+			defer file.Close()
+			result = test(file)
+		}
+		return err
+	})
+	return result
+}
+
+// summarizeContent takes a file that has extents. It reads file only if an extent but the last has another length than 1<<shift.
+// The result is zero if the tree has no use for it.
+func (t *Tree) summarizeContent(file io.ReaderAt, size int64, extents extentSeq) contentSummary {
+	if !t.setsLabels || extents == nil {
+		return contentSummary{}
+	}
+	hasher, shift := sha256.New(), 0
 	for extent, err := range extents {
 		if extent.Offset == 0 {
 			shift = bits.Len64(uint64(extent.Length - 1))
 		}
 		if err != nil || extent.Length != min(1<<shift, size-extent.Offset) {
-			return 0, "", false
+			return summarizeFile(file, size, localExtentShift)
 		}
 		hasher.Write(extent.Digest[:])
 	}
-	return shift, fmt.Sprintf("%x", hasher.Sum(nil)), true
+	return contentSummary{shift, hex.EncodeToString(hasher.Sum(nil))}
 }
 
-// summarizeFile returns a digest of the digests of the file's ranges of 1<<shift bytes.
-func (t *Tree) summarizeFile(name string, size int64, shift int) (string, error) {
+func summarizeFile(file io.ReaderAt, size int64, shift int) contentSummary {
 	hasher := sha256.New()
-	err := t.withParent(name, func(target entry) error {
-		file, err := target.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
+	for offset := int64(0); offset < size; offset += 1 << shift {
+		digest, err := computeRangeDigest(file, offset, min(1<<shift, size-offset))
 		if err != nil {
-			return err
+			return contentSummary{}
 		}
-		for offset := int64(0); offset < size && err == nil; offset += 1 << shift {
-			var digest exnode.Digest
-			digest, err = computeRangeDigest(file, offset, min(1<<shift, size-offset))
-			hasher.Write(digest[:])
-		}
-		return cmp.Or(err, file.Close())
-	})
-	return fmt.Sprintf("%x", hasher.Sum(nil)), err
+		hasher.Write(digest[:])
+	}
+	return contentSummary{shift, hex.EncodeToString(hasher.Sum(nil))}
 }
 
 func computeRangeDigest(file io.ReaderAt, start, length int64) (exnode.Digest, error) {

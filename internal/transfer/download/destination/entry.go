@@ -158,10 +158,11 @@ func (e entry) makeSymlink(target string) error {
 	return e.call("symlink", func(parent int) error { return unix.Symlinkat(target, parent, e.name) })
 }
 
-func (e entry) isSymlinkTo(target string) bool {
+// readLink returns "" unless the entry is a symlink.
+func (e entry) readLink() string {
 	buffer := make([]byte, exnode.MaxPathLength+1)
-	length, err := unix.Readlinkat(int(e.parent.Fd()), e.name, buffer)
-	return err == nil && string(buffer[:length]) == target
+	length, _ := unix.Readlinkat(int(e.parent.Fd()), e.name, buffer)
+	return string(buffer[:max(0, length)])
 }
 
 func hasType(stat unix.Stat_t, fileType uint64) bool {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,9 +26,12 @@ func (t *Tree) CompareState(name string, file exnode.File) (exists, isEqual bool
 	return true, hasTime && (file.Type == exnode.TypeSymlink || stat.Size == file.Size)
 }
 
-// HasChildren reports whether name is a directory with an entry that belongs to no running download.
+// HasChildren reports whether name is a directory with a partial file, or with an entry whose name is not reserved.
 func (t *Tree) HasChildren(name string) bool {
-	return len(t.ListExtraEntries(name, func(string, bool) bool { return true })) > 0
+	children, _ := t.readChildren(name)
+	return slices.ContainsFunc(children, func(child fs.DirEntry) bool {
+		return checkReservedName(child.Name()) == nil || !child.IsDir() && !strings.Contains(child.Name(), temporarySuffix)
+	})
 }
 
 // ListExtraEntries returns the outermost entries below the directory name that isExtra selects, except those of running downloads.

@@ -24,6 +24,7 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 	if _, err := t.claimName(name); err != nil {
 		return err
 	}
+	t.setLinkLabel(name, attributes.LinkTarget)
 	return t.withEntry(name, func(final entry) error {
 		if err := t.changeParent(final, func() error { return ensureSymlink(final, attributes.LinkTarget) }); err != nil {
 			return err
@@ -34,7 +35,7 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 
 func ensureSymlink(final entry, target string) error {
 	err := final.makeSymlink(target)
-	if err == nil || final.isSymlinkTo(target) {
+	if err == nil || target != "" && final.readLink() == target {
 		return nil
 	}
 	if !errors.Is(err, fs.ErrExist) {
@@ -73,7 +74,11 @@ func (t *Tree) KeepIfExtentsMatch(
 		t.removePieces(name, final)
 		t.syncRootNames() // the file is the download's from now on
 		// The bytes that matched may be only in the page cache.
-		return t.syncWithAttributes(file, final, final.getPath(), node.Attributes)
+		err := t.syncWithAttributes(file, final, final.getPath(), node.Attributes)
+		if err == nil && t.options.DeliveryLog != nil {
+			t.recordContent(final, t.summarizeContent(file, node.Size, extents))
+		}
+		return err
 	})
 }
 

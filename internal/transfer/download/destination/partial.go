@@ -33,7 +33,7 @@ const resumableMode fs.FileMode = 0o600
 type Partial struct {
 	// BeforeReplace, if set, is called by Publish after its slow steps, just before the final name changes. An error stops that.
 	BeforeReplace func() error
-	// Extents, if set, are those of the content, from which Publish computes the file's label.
+	// Extents, if set, are those of the content, from which Publish computes the file's label and its records in the delivery log.
 	Extents iter.Seq2[exnode.Extent, error]
 
 	tree             *Tree

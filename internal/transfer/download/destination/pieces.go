@@ -170,7 +170,7 @@ func (p *SharedPartial) FinishPiece(attributes exnode.Attributes) error {
 		p.tree.removeFlatDirectory(final.getSibling(path.Dir(p.hiddenName)))
 		names, err := p.tree.listPartialNames(p.name)
 		for _, name := range names {
-			p.supersedePartial(final.getSibling(name))
+			p.absorbPartial(final.getSibling(name))
 		}
 		return err
 	})

@@ -21,33 +21,40 @@ func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
 	defer p.tree.acquireThread()()
 	if err := p.ensureOpen(); err != nil {
 		return err
+	} else if err := p.setSize(size); err != nil {
+		return p.describeError(err)
+	}
+	summary := p.tree.summarizeContent(p.file, size, p.Extents)
+	if summary.digest != "" {
+		_ = unix.Fsetxattr(int(p.file.Fd()), contentAttribute, encodeContentLabel(p.name, attributes.ModTime.Unix(), summary), 0)
 	}
 	return p.describeError(p.tree.withEntry(p.name, func(final entry) error {
-		if err := p.setSize(size); err != nil {
-			return err
-		}
-		hidden := final.getSibling(p.hiddenName)
-		if !p.isStaged {
-			p.setLabel(size, attributes)
-			if err := p.makeDurable(hidden, attributes); err != nil {
-				return err
-			}
-			p.tree.adjustLogStart(hidden)
-		}
-		if p.BeforeReplace != nil {
-			if err := p.BeforeReplace(); err != nil {
-				return err
-			}
-		}
-		if p.isStaged {
-			return p.overwriteInPlace(final, attributes)
-		}
-		err := p.moveIntoPlace(hidden, final, attributes)
+		err := p.replaceFinal(final, attributes)
 		if err == nil {
+			p.tree.recordContent(final, summary)
 			p.tree.removePieces(p.name, final)
 		}
 		return err
 	}))
+}
+
+func (p *Partial) replaceFinal(final entry, attributes exnode.Attributes) error {
+	hidden := final.getSibling(p.hiddenName)
+	if !p.isStaged {
+		if err := p.makeDurable(hidden, attributes); err != nil {
+			return err
+		}
+		p.tree.adjustLogStart(hidden)
+	}
+	if p.BeforeReplace != nil {
+		if err := p.BeforeReplace(); err != nil {
+			return err
+		}
+	}
+	if p.isStaged {
+		return p.overwriteInPlace(final, attributes)
+	}
+	return p.moveIntoPlace(hidden, final, attributes)
 }
 
 // setSize ends a file in a hole by writing its last byte, since not every file system lets ftruncate extend a file.

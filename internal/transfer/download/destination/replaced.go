@@ -89,7 +89,7 @@ func (e entry) checkIdentical(other entry) error {
 		return cmp.Or(err, otherErr)
 	} else if newFileRecord(stat) != newFileRecord(otherStat) {
 		return errDifferent
-	} else if target, err := os.Readlink(e.getPath()); err == nil && other.isSymlinkTo(target) {
+	} else if target := e.readLink(); target != "" && other.readLink() == target {
 		return nil
 	} else if !hasType(stat, unix.S_IFREG) || !hasType(otherStat, unix.S_IFREG) {
 		return errDifferent
@@ -113,8 +113,9 @@ func (e entry) hashContent() (string, error) {
 	return string(hasher.Sum(nil)), err
 }
 
-// pruneUnchanged is pruneTree, but keeps each file that the user has made or changed.
+// pruneUnchanged is pruneTree, but keeps each file that the user has made or changed, and deletes the partial files of killed downloads.
 func (t *Tree) pruneUnchanged(top string, isSelected func(string) bool) error {
+	t.RemoveOrphanedPartials(top, nil)
 	return t.pruneTree(top, RootName, func(child string) bool {
 		name := path.Join(top, child)
 		return t.HasEntry(name) && isSelected(child) && !t.HasUserFile(name)

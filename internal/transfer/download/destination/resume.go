@@ -116,7 +116,7 @@ func (p *Partial) Resume() error {
 		}
 		for _, name := range slices.SortedFunc(slices.Values(names), func(a, b string) int { return cmp.Compare(sizes[b], sizes[a]) }) {
 			if other := final.getSibling(name); p.file != nil || !strings.HasPrefix(name, contentPrefix) || !p.takeOver(other, final) {
-				p.supersedePartial(other)
+				p.absorbPartial(other)
 			}
 		}
 		return nil
@@ -137,24 +137,30 @@ func (p *Partial) Restart() *Partial {
 	return next
 }
 
-// supersedePartial unlinks an abandoned partial file, and resumes from it if it is the longest
-// so far. It leaves one that is in use, and one that its owner does not let others read or remove.
-func (p *Partial) supersedePartial(other entry) {
-	file, err := other.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return
-	}
-	stat, isCurrent := other.refersTo(file)
-	isAbandoned := isCurrent && tryLock(file, unix.LOCK_SH)
-	if isAbandoned {
-		_ = p.tree.changeParent(other, other.remove)
-	}
-	if !isAbandoned || p.size > 0 || stat.Size <= p.resumedSize {
+// absorbPartial unlinks an abandoned partial file, and resumes from it if it is the longest so far.
+func (p *Partial) absorbPartial(other entry) {
+	file, size := p.tree.unlinkAbandoned(other)
+	if file == nil || p.size > 0 || size <= p.resumedSize {
 		file.Close()
 		return
 	}
 	p.closeResumed()
-	p.resumed, p.resumedSize = file, stat.Size
+	p.resumed, p.resumedSize = file, size
+}
+
+// unlinkAbandoned returns the open partial file and its size. It leaves one that is in use or unreadable, and then returns nil.
+func (t *Tree) unlinkAbandoned(partial entry) (_ *os.File, size int64) {
+	file, err := partial.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, 0
+	}
+	stat, isCurrent := partial.refersTo(file)
+	if !isCurrent || !tryLock(file, unix.LOCK_SH) {
+		file.Close()
+		return nil, 0
+	}
+	_ = t.changeParent(partial, partial.remove) // its owner may not let others remove it
+	return file, stat.Size
 }
 
 func (p *Partial) closeResumed() {

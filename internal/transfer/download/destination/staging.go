@@ -41,9 +41,9 @@ func (t *Tree) OpenStaging(name string) (staging *Tree, err error) {
 		tryLock(root, unix.LOCK_EX)
 		hasAdopted := t.adoptStagings(name)
 		staging = newTree(root, isNew && !hasAdopted, t.options)
-		staging.isStaging, staging.threadSlots = true, t.threadSlots
+		staging.isStaging, staging.threadSlots, staging.setsLabels = true, t.threadSlots, t.setsLabels
 		staging.mayUnlockRoot.Store(true)
-		staging.setsLabels.Store(t.setsLabels.Load())
+
 		return nil
 	})
 	return staging, err

@@ -75,7 +75,7 @@ type Tree struct {
 	// mayUnlockRoot means that the root has its mode from a download. unlockedModes has the former mode of each directory that changeParent made writable.
 	mayUnlockRoot atomic.Bool
 	unlockedModes sync.Map
-	setsLabels    atomic.Bool
+	setsLabels    bool
 	shardLog      *ShardLog
 
 	mutex       sync.Mutex
