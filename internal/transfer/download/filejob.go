@@ -27,8 +27,7 @@ type fileJob struct {
 	isUnlisted   bool // as in [fetch.Range]
 	// partial is nil if the file is identical already.
 	partial *destination.Partial
-	// isSmall means that the file is one piece, and takes its slot when that arrives.
-	isSmall bool
+
 	// restartCount is the number of partial files that the download has lost to other downloads.
 	restartCount int
 	countedBytes atomic.Int64 // what planExtents has added to the progress
@@ -57,10 +56,7 @@ func (t *treeDownload) newFileJob(node exnode.ExNode, avoidedSites []exnode.Site
 }
 
 func (j *fileJob) startPlanner(plan func() error) {
-	j.transfer.planners.Go(func() error {
-		j.releaseReference(plan())
-		return nil
-	})
+	j.transfer.planners.startTask(func() { j.releaseReference(plan()) })
 }
 
 // releaseReference drops one reference, recording the holder's error.
@@ -71,30 +67,32 @@ func (j *fileJob) releaseReference(err error) {
 	if j.references.Add(-1) > 0 {
 		return
 	}
-	j.transfer.publishers.Go(func() error {
+	j.transfer.publishers.startTask(func() {
 		j.onFinish(j)
 		if j.releaseSlot != nil {
 			j.releaseSlot()
 		}
 		j.transfer.jobs.Done()
-		return nil
 	})
 }
 
-// planFile queues whatever the destination lacks of a saved file.
-func (j *fileJob) planFile(ctx context.Context) error {
-	if isIdentical, err := j.keepIfIdentical(ctx); isIdentical || err != nil {
-		return err
+// planFile queues whatever the destination lacks of a saved file. isUnused is as in [destination.Tree.ClaimName].
+func (j *fileJob) planFile(ctx context.Context, isUnused bool) error {
+	if !isUnused {
+		if isIdentical, err := j.keepIfIdentical(ctx); isIdentical || err != nil {
+			return err
+		}
 	}
 	contentKey, err := computeContentKey(j.node)
 	if err != nil {
 		return fmt.Errorf("%q: %w", j.node.Path, err)
 	}
 	j.partial = j.transfer.tree.NewPartial(j.localName, contentKey, j.node.Mode)
-	if j.isSmall = j.isOnePiece() && !j.partial.HasLeftovers(); !j.isSmall {
+	if j.partial.IsOneWrite = j.isOnePiece() && (isUnused || !j.partial.HasLeftovers()); !j.partial.IsOneWrite {
 		j.releaseSlot = j.transfer.slots.large.acquire()
+		err = j.partial.Resume()
 	}
-	if err := j.partial.Resume(); err != nil || j.node.Size == 0 {
+	if err != nil || j.node.Size == 0 {
 		return err
 	}
 	return j.planExtents(ctx, j.node.CheckedExtents())
@@ -204,7 +202,7 @@ func (j *fileJob) finishPiece(fetched *fetch.Range) {
 	case fetched.Err == nil:
 		j.countedBytes.Add(int64(len(fetched.Buffer)))
 		j.transfer.results.addTransferredBytes(int64(len(fetched.Buffer)))
-		if j.isSmall {
+		if j.partial.IsOneWrite {
 			j.releaseSlot = j.transfer.slots.small.acquire()
 		}
 		j.releaseReference(j.partial.Write(fetched.Offset, fetched.Buffer))

@@ -36,3 +36,28 @@ func newFileSlots() fileSlots {
 		small:   make(slotPool, 2*destination.GetSyncLimit()),
 	}
 }
+
+// workerPool runs a bounded number of tasks at once. It reuses its goroutines, whose stacks would otherwise grow again for each file.
+type workerPool struct {
+	tasks   chan func()
+	workers slotPool
+}
+
+func newWorkerPool(maxWorkerCount int) *workerPool {
+	return &workerPool{tasks: make(chan func()), workers: make(slotPool, maxWorkerCount)}
+}
+
+// startTask blocks while every worker is busy.
+func (p *workerPool) startTask(task func()) {
+	select {
+	case p.tasks <- task:
+	case p.workers <- struct{}{}:
+		go func() {
+			for ; task != nil; task = <-p.tasks {
+				task()
+			}
+		}()
+	}
+}
+
+func (p *workerPool) stop() { close(p.tasks) }

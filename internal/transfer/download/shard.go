@@ -128,7 +128,8 @@ func (t *treeDownload) writeShare(ctx context.Context, node exnode.ExNode, onRes
 	case hasShare:
 		t.startPiece(ctx, node, contentKey, piece, isPresent, onResult)
 	default:
-		onResult(t.tree.ClaimName(name)) // two names that the destination takes for one may be of two shards
+		_, err = t.tree.ClaimName(name) // two names that the destination takes for one may be of two shards
+		onResult(err)
 	}
 	if t.share.CountPieces(node.Size) > 1 {
 		t.dividedFiles = append(t.dividedFiles, node.File)
@@ -186,7 +187,7 @@ func (t *treeDownload) startPiece(
 			return nil
 		case isPresent: // the other shards may find their pieces intact
 			isDamaged = true
-			return job.planFile(ctx)
+			return job.planFile(ctx, false)
 		}
 		job.releaseSlot = t.slots.large.acquire()
 		opened, err := t.tree.OpenSharedPartial(job.localName, contentKey, node.Mode, node.Size, piece)

@@ -13,8 +13,6 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
@@ -35,7 +33,7 @@ type pipeline struct {
 	// discardsPartial reports whether to delete what a download has written before it failed.
 	discardsPartial func(error) bool
 
-	planners, publishers errgroup.Group // only limit concurrency
+	planners, publishers *workerPool
 }
 
 // treeDownload writes the entries at and below remoteRoot to localPath. One goroutine adds them.
@@ -91,8 +89,9 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	}
 	ctx = fetch.WithWaitHandler(ctx, func(reason error) { t.results.reportNotice(FormatWaitNotice(reason)) })
 	t.batcher = startBatcher(ctx, e)
-	t.planners.SetLimit(min(plannerCount, destination.GetSyncLimit()))
-	t.publishers.SetLimit(destination.GetSyncLimit())
+	t.planners, t.publishers = newWorkerPool(min(plannerCount, destination.GetSyncLimit())), newWorkerPool(destination.GetSyncLimit())
+	defer t.planners.stop()
+	defer t.publishers.stop()
 
 	err = addEntries(ctx, t)
 	t.finishTree(err != nil && !t.discardsPartial(err))
@@ -159,7 +158,12 @@ func (t *treeDownload) startFile(ctx context.Context, node exnode.ExNode, avoide
 		pending.startCompletion(ctx, job)
 		return
 	}
-	job.startPlanner(func() error { return job.planFile(ctx) })
+	isUnused, _ := t.tree.ClaimName(job.localName)                               // the planner meets the error again
+	if isUnused && node.Size <= fetch.MaxRequestBytes && node.ExtentCount <= 1 { // its plan takes no I/O
+		job.releaseReference(job.planFile(ctx, true))
+	} else {
+		job.startPlanner(func() error { return job.planFile(ctx, isUnused) })
+	}
 }
 
 // openDestination does nothing after its first call.

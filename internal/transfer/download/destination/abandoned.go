@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path"
 	"regexp"
 	"strings"
@@ -28,7 +27,7 @@ func (t *Tree) getOwnerTag() string {
 
 // RemoveAbandoned deletes the incomplete entries that [Options.Owner] has in one directory, except those that belong to a base name in keptNames.
 func (t *Tree) RemoveAbandoned(directoryName string, keptNames []string) error {
-	directory, err := t.openDirectory(directoryName, os.O_RDONLY)
+	directory, err := t.openDirectory(directoryName)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
 		return nil
 	} else if err != nil {
@@ -57,7 +56,7 @@ func (t *Tree) RemoveOrphanedPartials(name string, keptNames map[string]bool) {
 	for directories := []string{name}; len(directories) > 0; directories = directories[1:] {
 		children, _ := t.readChildren(directories[0]) // what stays only takes space
 		for _, child := range children {
-			switch prefix := partialPrefixPattern.FindString(child.Name()); {
+			switch prefix := findPartialPrefix(child.Name()); {
 			case prefix == "" && child.IsDir():
 				directories = append(directories, path.Join(directories[0], child.Name()))
 			case prefix != "" && !isKept[path.Join(directories[0], prefix)]:

@@ -26,42 +26,49 @@ func isRefusal(err error) bool {
 
 // tolerateRefusal turns a refused change of attributes into a warning. Shares often refuse
 // them, and so does any file system for an entry of another user.
-func (t *Tree) tolerateRefusal(localPath string, err error) error {
+func (t *Tree) tolerateRefusal(shown entry, err error) error {
 	if !isRefusal(err) {
 		return err
 	}
 	t.attributeWarning.Do(func() {
-		t.options.OnWarning(fmt.Sprintf("Not all permissions and modification times could be set, starting with %s: %v", localPath, removePath(err)))
+		t.options.OnWarning(fmt.Sprintf("Not all permissions and modification times could be set, starting with %s: %v", shown.getPath(), removePath(err)))
 	})
 	return nil
 }
 
-// updateAttributes changes only what differs, and logs the result. shownPath names the entry in a warning.
-func (t *Tree) updateAttributes(target entry, shownPath string, attributes exnode.Attributes) error {
+// updateAttributes changes only what differs, and logs the result. shownName replaces its base name in a warning.
+func (t *Tree) updateAttributes(target entry, shownName string, attributes exnode.Attributes) error {
 	stat, err := target.stat()
-	if err == nil && !time.Unix(stat.Mtim.Unix()).Equal(attributes.ModTime) {
-		err = t.tolerateRefusal(shownPath, target.setModTime(attributes.ModTime))
+	if err == nil && !getModTime(stat).Equal(attributes.ModTime) {
+		err = t.tolerateRefusal(target.getSibling(shownName), target.setModTime(attributes.ModTime))
 	}
 	if err == nil && !hasType(stat, unix.S_IFLNK) {
-		err = t.tolerateRefusal(shownPath, target.setPermissions(stat, attributes.Mode))
+		err = t.tolerateRefusal(target.getSibling(shownName), target.setPermissions(stat, attributes.Mode))
 	}
 	t.recordFile(target)
 	return err
 }
 
 // syncWithAttributes is updateAttributes for target, which is open as file, and then makes both content and attributes durable.
-func (t *Tree) syncWithAttributes(file *os.File, target entry, shownPath string, attributes exnode.Attributes) error {
-	err := t.updateAttributes(target, shownPath, attributes)
-	before, statErr := file.Stat()
-	if err = cmp.Or(err, statErr, t.options.Syncer.Sync(file)); err != nil {
+func (t *Tree) syncWithAttributes(file *os.File, target entry, shownName string, attributes exnode.Attributes) error {
+	if err := cmp.Or(t.updateAttributes(target, shownName, attributes), t.options.Syncer.Sync(file)); err != nil {
 		return err
 	}
 	// On Lustre, the write-back of the content may set the time again. Syncing twice everywhere would slow small files.
-	if after, err := file.Stat(); err != nil || after.ModTime().Equal(before.ModTime()) {
+	var synced, updated unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &synced); err != nil {
+		return err
+	} else if modTime := getModTime(synced); modTime.Equal(attributes.ModTime) || modTime.Equal(attributes.ModTime.Truncate(time.Second)) {
+		return nil
+	}
+	err := cmp.Or(t.updateAttributes(target, shownName, attributes), unix.Fstat(int(file.Fd()), &updated))
+	if err != nil || updated.Mtim == synced.Mtim { // the file system rounds or refuses that time
 		return err
 	}
-	return cmp.Or(t.updateAttributes(target, shownPath, attributes), t.options.Syncer.Sync(file))
+	return t.options.Syncer.Sync(file)
 }
+
+func getModTime(stat unix.Stat_t) time.Time { return time.Unix(stat.Mtim.Unix()) }
 
 // setPermissions takes the entry's present state, which must not be that of a symlink. It makes no needless
 // call, because chmod by a user outside a directory's group clears its setgid bit.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"strings"
 )
 
@@ -29,7 +28,7 @@ func (t *Tree) readContents(directoryName string, isNew bool) (directoryContents
 	if isNew {
 		return contents, nil
 	}
-	directory, err := t.openDirectory(directoryName, os.O_RDONLY)
+	directory, err := t.openDirectory(directoryName)
 	if err == nil {
 		defer directory.Close()
 	}
@@ -37,7 +36,7 @@ func (t *Tree) readContents(directoryName string, isNew bool) (directoryContents
 		var names []string
 		names, err = directory.Readdirnames(namesPerRead)
 		for _, name := range names {
-			switch prefix := partialPrefixPattern.FindString(name); {
+			switch prefix := findPartialPrefix(name); {
 			case prefix == "":
 				contents.names.addName(name)
 			case strings.HasPrefix(name, prefix+stagingSuffix):

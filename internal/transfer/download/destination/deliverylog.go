@@ -197,6 +197,6 @@ func (t *Tree) HasOtherDelivery(name string, file exnode.File, comparesMode bool
 	if err != nil || hasType(stat, unix.S_IFDIR) {
 		return err == nil && (hasOtherMode || file.Type != exnode.TypeDirectory)
 	}
-	hasOtherState := file.Type == exnode.TypeFile && stat.Size != file.Size || !time.Unix(stat.Mtim.Unix()).Equal(file.ModTime)
+	hasOtherState := file.Type == exnode.TypeFile && stat.Size != file.Size || !getModTime(stat).Equal(file.ModTime)
 	return (hasOtherMode || hasOtherState) && !t.HasUserFile(name)
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -20,10 +19,10 @@ const StateDirectoryName = ".depotfs-subscription"
 // entry is one name in an open directory. Its methods address the name relative
 // to that directory, so each costs one system call and cannot leave the tree.
 type entry struct {
-	parent *os.File
-	// parentName is the name of parent in the Tree.
-	parentName string
-	name       string
+	parent int // a descriptor
+	// rootPath is the local path of the Tree, and parentName the name of parent in that.
+	rootPath, parentName string
+	name                 string
 }
 
 func (t *Tree) validateName(name string) error {
@@ -35,7 +34,7 @@ func (t *Tree) validateName(name string) error {
 
 func checkReservedName(name string) error {
 	// An upload of an interrupted download contains partial files, which would collide with this download's own.
-	if partialPrefixPattern.MatchString(path.Base(name)) {
+	if findPartialPrefix(path.Base(name)) != "" {
 		return fmt.Errorf(`name %q is reserved for incomplete downloads; exclude ".depotfs-*"`, name)
 	}
 	if foldName(path.Base(name)) == StateDirectoryName {
@@ -54,35 +53,43 @@ func (t *Tree) withEntry(name string, use func(entry) error) error {
 
 // withParent is withEntry for a name that may be reserved.
 func (t *Tree) withParent(name string, use func(entry) error) error {
-	parent, err := t.openDirectory(path.Dir(name), searchOnly)
-	if err != nil {
-		return err
-	}
-	defer parent.Close()
-	return use(entry{parent: parent, parentName: path.Dir(name), name: path.Base(name)})
-}
-
-// openDirectory follows no symlink. accessMode is searchOnly or os.O_RDONLY.
-func (t *Tree) openDirectory(name string, accessMode int) (*os.File, error) {
-	if directory, err := openSubdirectory(t.root, name, accessMode); err == nil {
-		return directory, nil
-	}
-	directory := t.root
-	for component := range strings.SplitSeq(name, "/") {
-		child, err := entry{parent: directory, name: component}.open(searchOnly|unix.O_DIRECTORY, 0)
-		if directory != t.root {
-			directory.Close()
-		}
-		directory = child
+	target := t.getRootEntry(path.Base(name))
+	if parentName := path.Dir(name); parentName != RootName {
+		parent, err := t.openDescriptor(parentName, searchOnly)
 		if err != nil {
-			return nil, err
+			return err
 		}
+		defer unix.Close(parent)
+		target.parent, target.parentName = parent, parentName
 	}
-	defer directory.Close()
-	return entry{parent: directory, name: "."}.open(accessMode|unix.O_DIRECTORY, 0)
+	return use(target)
 }
 
-func (e entry) getPath() string { return filepath.Join(e.parent.Name(), e.name) }
+func (t *Tree) getRootEntry(name string) entry {
+	return entry{parent: int(t.root.Fd()), rootPath: t.root.Name(), parentName: RootName, name: name}
+}
+
+// openDirectory opens a directory for reading or syncing. It follows no symlink.
+func (t *Tree) openDirectory(name string) (*os.File, error) {
+	descriptor, err := t.openDescriptor(name, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptor), filepath.Join(t.root.Name(), name)), nil
+}
+
+// openDescriptor is openDirectory without the cost of an [os.File]. accessMode is searchOnly or os.O_RDONLY.
+func (t *Tree) openDescriptor(name string, accessMode int) (descriptor int, err error) {
+	if descriptor, err = openSubdirectory(t.root, name, accessMode); err != nil {
+		err = t.withParent(name, func(directory entry) (err error) {
+			descriptor, err = directory.openDescriptor(accessMode|unix.O_DIRECTORY, 0)
+			return err
+		})
+	}
+	return descriptor, err
+}
+
+func (e entry) getPath() string { return filepath.Join(e.rootPath, e.parentName, e.name) }
 
 func (e entry) getSibling(name string) entry {
 	e.name = name
@@ -92,7 +99,7 @@ func (e entry) getSibling(name string) entry {
 // call runs a system call on the parent's descriptor, and names the entry in its error.
 func (e entry) call(operation string, systemCall func(parent int) error) error {
 	for {
-		err := systemCall(int(e.parent.Fd()))
+		err := systemCall(e.parent)
 		if err == nil {
 			return nil
 		}
@@ -123,15 +130,20 @@ func (e entry) refersTo(file *os.File) (named unix.Stat_t, ok bool) {
 }
 
 // open gives a file that it creates the permissions in mode, less the umask.
-func (e entry) open(flags int, mode fs.FileMode) (file *os.File, err error) {
-	err = e.call("open", func(parent int) error {
-		descriptor, err := unix.Openat(parent, e.name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, uint32(mode.Perm()))
-		if err == nil {
-			file = os.NewFile(uintptr(descriptor), e.getPath())
-		}
+func (e entry) open(flags int, mode fs.FileMode) (*os.File, error) {
+	descriptor, err := e.openDescriptor(flags, mode)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptor), e.getPath()), nil
+}
+
+func (e entry) openDescriptor(flags int, mode fs.FileMode) (descriptor int, err error) {
+	err = e.call("open", func(parent int) (err error) {
+		descriptor, err = unix.Openat(parent, e.name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, uint32(mode.Perm()))
 		return err
 	})
-	return file, err
+	return descriptor, err
 }
 
 func (e entry) remove() error {
@@ -147,7 +159,7 @@ func (e entry) removeDirectory() error {
 
 // replaceWith atomically renames source to the entry's name.
 func (e entry) replaceWith(source entry) error {
-	return e.call("replace", func(parent int) error { return unix.Renameat(int(source.parent.Fd()), source.name, parent, e.name) })
+	return e.call("replace", func(parent int) error { return unix.Renameat(source.parent, source.name, parent, e.name) })
 }
 
 func (e entry) makeDirectory(mode fs.FileMode) error {
@@ -161,7 +173,7 @@ func (e entry) makeSymlink(target string) error {
 // readLink returns "" unless the entry is a symlink.
 func (e entry) readLink() string {
 	buffer := make([]byte, exnode.MaxPathLength+1)
-	length, _ := unix.Readlinkat(int(e.parent.Fd()), e.name, buffer)
+	length, _ := unix.Readlinkat(e.parent, e.name, buffer)
 	return string(buffer[:max(0, length)])
 }
 

@@ -20,7 +20,7 @@ func (t *Tree) CompareState(name string, file exnode.File) (exists, isEqual bool
 	if err != nil || hasType(stat, unix.S_IFDIR) || file.Type == exnode.TypeDirectory {
 		return err == nil, err == nil && hasType(stat, unix.S_IFDIR) && file.Type == exnode.TypeDirectory
 	}
-	modTime := time.Unix(stat.Mtim.Unix())
+	modTime := getModTime(stat)
 	isRounded := modTime.Nanosecond()%int(time.Microsecond) == 0 && modTime.Nanosecond() != file.ModTime.Nanosecond()
 	hasTime := modTime.Equal(file.ModTime) || isRounded && modTime.Sub(file.ModTime).Abs() < coarsestPrecision
 	return true, hasTime && (file.Type == exnode.TypeSymlink || stat.Size == file.Size)

@@ -2,7 +2,6 @@ package destination
 
 import (
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,15 +14,12 @@ const accessTimeNow = unix.UTIME_NOW
 
 // openSubdirectory opens a directory below root, following no symlink, in one
 // system call, instead of two for each path component. It needs Linux 5.6.
-func openSubdirectory(root *os.File, name string, accessMode int) (*os.File, error) {
-	descriptor, err := unix.Openat2(int(root.Fd()), name, &unix.OpenHow{
+func openSubdirectory(root *os.File, name string, accessMode int) (descriptor int, _ error) {
+	return unix.Openat2(int(root.Fd()), name, &unix.OpenHow{
 		Flags:   uint64(accessMode | unix.O_DIRECTORY | unix.O_CLOEXEC),
 		Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS,
 	})
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(descriptor), filepath.Join(root.Name(), name)), nil
+
 }
 
 // benefitsFromMapping reports whether file is on tmpfs, the only file system

@@ -12,7 +12,7 @@ const (
 	accessTimeNow = -1 // UTIME_NOW of macOS
 )
 
-func openSubdirectory(*os.File, string, int) (*os.File, error) { return nil, errors.ErrUnsupported }
+func openSubdirectory(*os.File, string, int) (int, error) { return -1, errors.ErrUnsupported }
 
 func benefitsFromMapping(*os.File) bool { return false }
 

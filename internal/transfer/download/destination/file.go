@@ -21,7 +21,7 @@ const hashBufferSize = 4 * exnode.BlockSize
 
 // MakeSymlink creates a symlink, or replaces a file or symlink with one.
 func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
-	if _, err := t.claimName(name); err != nil {
+	if _, err := t.ClaimName(name); err != nil {
 		return err
 	}
 	t.setLinkLabel(name, attributes.LinkTarget)
@@ -29,7 +29,7 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 		if err := t.changeParent(final, func() error { return ensureSymlink(final, attributes.LinkTarget) }); err != nil {
 			return err
 		}
-		return t.updateAttributes(final, final.getPath(), attributes)
+		return t.updateAttributes(final, final.name, attributes)
 	})
 }
 
@@ -67,14 +67,14 @@ func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExN
 func (t *Tree) KeepIfExtentsMatch(
 	ctx context.Context, name string, node exnode.File, extents extentSeq, onMatch func(int64),
 ) (bool, error) {
-	if _, err := t.claimName(name); err != nil {
+	if _, err := t.ClaimName(name); err != nil {
 		return false, err
 	}
 	return t.compareFile(ctx, name, node.Size, extents, onMatch, func(final entry, file *os.File) error {
 		t.removePieces(name, final)
 		t.syncRootNames() // the file is the download's from now on
 		// The bytes that matched may be only in the page cache.
-		err := t.syncWithAttributes(file, final, final.getPath(), node.Attributes)
+		err := t.syncWithAttributes(file, final, final.name, node.Attributes)
 		if err == nil && t.options.DeliveryLog != nil {
 			t.recordContent(final, t.summarizeContent(file, node.Size, extents))
 		}

@@ -60,7 +60,7 @@ func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) er
 		}
 		return err
 	}
-	return p.tree.syncWithAttributes(output, final, final.getPath(), attributes)
+	return p.tree.syncWithAttributes(output, final, final.name, attributes)
 }
 
 // copyOrRestore copies size bytes to output, which is the open file final. If that fails, it writes the

@@ -52,7 +52,7 @@ func readLabel(file *os.File, attribute string) []byte {
 }
 
 func (t *Tree) readDirectoryLabel(name, attribute string) []byte {
-	directory, err := t.openDirectory(name, os.O_RDONLY)
+	directory, err := t.openDirectory(name)
 	if err != nil {
 		return nil
 	}
@@ -61,7 +61,7 @@ func (t *Tree) readDirectoryLabel(name, attribute string) []byte {
 }
 
 func (t *Tree) setDirectoryLabel(name, attribute string, label []byte) {
-	if directory, err := t.openDirectory(name, os.O_RDONLY); err == nil {
+	if directory, err := t.openDirectory(name); err == nil {
 		defer directory.Close()
 		_ = t.changeParent(entry{parentName: name}, func() error { return unix.Fsetxattr(int(directory.Fd()), attribute, label, 0) })
 	}

@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"io/fs"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"unicode"
@@ -71,44 +70,39 @@ func (s nameSet) listSimilar(name string) []string {
 	return s.variants[hash]
 }
 
-// ClaimName is for an entry that another shard writes. It fails as a write would if the name collides with another.
-func (t *Tree) ClaimName(name string) error {
-	_, err := t.claimName(name)
-	return err
-}
-
-// claimName creates the parents of name, and fails if name would refer to another entry of this
-// download, or to a local entry that is spelled differently. It returns the parent's state.
-func (t *Tree) claimName(name string) (*directory, error) {
+// ClaimName creates the parents of name, and fails if name would refer to another entry of this download, or to a local entry
+// that is spelled differently. Each write does that itself. isUnused means that the tree has created the parent, and nothing at name.
+func (t *Tree) ClaimName(name string) (isUnused bool, _ error) {
 	if err := t.validateName(name); err != nil {
-		return nil, err
+		return false, err
 	}
 	parent, err := t.ensureDirectory(path.Dir(name))
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	return parent, t.claimNameIn(parent, name)
+	isNewName, err := t.claimNameIn(parent, name)
+	return isNewName && parent.isNew, err
 }
 
-func (t *Tree) claimNameIn(parent *directory, name string) error {
+func (t *Tree) claimNameIn(parent *directory, name string) (isNewName bool, _ error) {
 	contents, err := parent.getContents()
 	if err != nil {
-		return err
+		return false, err
 	}
 	parent.contentsMutex.Lock()
 	defer parent.contentsMutex.Unlock()
 	parent.nameCount.Store(int64(len(contents.names.folded) + len(contents.names.variants)))
 	similarNames := contents.names.listSimilar(path.Base(name))
 	if slices.Contains(similarNames, path.Base(name)) {
-		return nil
+		return false, nil
 	}
 	for _, other := range similarNames {
 		if err := t.withEntry(name, func(claimed entry) error { return t.checkDistinct(claimed, other) }); err != nil {
-			return err
+			return false, err
 		}
 	}
 	contents.names.addName(path.Base(name))
-	return nil
+	return true, nil
 }
 
 func (t *Tree) checkDistinct(claimed entry, otherName string) error {
@@ -119,7 +113,7 @@ func (t *Tree) checkDistinct(claimed entry, otherName string) error {
 		isSame, err = err == nil, nil
 	}
 	if isSame {
-		return fmt.Errorf("%q collides with %q: %w", claimed.getPath(), filepath.Join(claimed.parent.Name(), otherName), ErrNameCollision)
+		return fmt.Errorf("%q collides with %q: %w", claimed.getPath(), claimed.getSibling(otherName).getPath(), ErrNameCollision)
 	}
 	return err
 }
@@ -131,12 +125,11 @@ func (t *Tree) probeNames(claimed entry, otherName string) (isSame bool, err err
 		return false, err
 	}
 	defer probe.discardDirectory()
-	probeDirectory, err := probe.open(searchOnly|unix.O_DIRECTORY, 0)
-	if err != nil {
+	other := entry{rootPath: probe.getPath(), name: otherName}
+	if other.parent, err = probe.openDescriptor(searchOnly|unix.O_DIRECTORY, 0); err != nil {
 		return false, err
 	}
-	defer probeDirectory.Close()
-	other := entry{parent: probeDirectory, name: otherName}
+	defer unix.Close(other.parent)
 	if err := other.makeDirectory(ownerAccess); err != nil {
 		return false, err
 	}

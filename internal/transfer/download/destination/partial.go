@@ -35,6 +35,8 @@ type Partial struct {
 	BeforeReplace func() error
 	// Extents, if set, are those of the content, from which Publish computes the file's label and its records in the delivery log.
 	Extents iter.Seq2[exnode.Extent, error]
+	// IsOneWrite means that Publish follows a single Write, so that nothing is gained by mapping the file or by an early write-back.
+	IsOneWrite bool
 
 	tree             *Tree
 	name, contentKey string
@@ -68,7 +70,9 @@ func (p *Partial) Write(offset int64, data []byte) error {
 		return err
 	}
 	err := writeSparsely(p.file, offset, data, p.writeRun)
-	p.tree.options.Syncer.StartWriteback(p.file, offset, int64(len(data)))
+	if !p.IsOneWrite {
+		p.tree.options.Syncer.StartWriteback(p.file, offset, int64(len(data)))
+	}
 	return p.describeError(err)
 }
 
@@ -171,7 +175,7 @@ func (p *Partial) ensureOpen() error {
 	if p.file != nil {
 		return nil
 	}
-	if _, err := p.tree.claimName(p.name); err != nil {
+	if _, err := p.tree.ClaimName(p.name); err != nil {
 		return err
 	}
 	err := p.tree.withEntry(p.name, func(final entry) error {
@@ -198,7 +202,7 @@ func (p *Partial) ensureOpen() error {
 // prepareWrites follows the opening of p.file.
 func (p *Partial) prepareWrites() {
 	p.writes.writeExclusive = p.writeExclusive
-	if runtime.GOMAXPROCS(0) >= minCoresForMapping && benefitsFromMapping(p.file) {
+	if !p.IsOneWrite && runtime.GOMAXPROCS(0) >= minCoresForMapping && benefitsFromMapping(p.file) {
 		p.mapping, p.writes.writeMapped = newFileMapping(p.file), p.writeMapped
 	}
 }

@@ -38,7 +38,7 @@ type SharedPartial struct {
 // OpenSharedPartial joins or creates the partial file of a content of size bytes. The caller must close it.
 func (t *Tree) OpenSharedPartial(name, contentKey string, mode fs.FileMode, size int64, piece shard.Piece) (*SharedPartial, error) {
 	defer t.acquireThread()()
-	if _, err := t.claimName(name); err != nil {
+	if _, err := t.ClaimName(name); err != nil {
 		return nil, err
 	}
 	p := &SharedPartial{t.NewPartial(name, contentKey, mode), piece}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -72,7 +73,7 @@ func (p *Partial) setSize(size int64) error {
 // makeDurable leaves the file resumable, whatever attributes.Mode is.
 func (p *Partial) makeDurable(hidden entry, attributes exnode.Attributes) error {
 	attributes.Mode |= resumableMode
-	switch err := p.tree.syncWithAttributes(p.file, hidden, p.getFinalPath(), attributes); {
+	switch err := p.tree.syncWithAttributes(p.file, hidden, path.Base(p.name), attributes); {
 	case err == nil:
 		return nil
 	case errors.Is(err, fs.ErrNotExist):
@@ -100,7 +101,7 @@ func (p *Partial) moveIntoPlace(hidden, final entry, attributes exnode.Attribute
 	case err != nil || attributes.Mode&resumableMode == resumableMode:
 		return err
 	default:
-		return cmp.Or(p.tree.tolerateRefusal(final.getPath(), p.file.Chmod(attributes.Mode)), p.tree.options.Syncer.Sync(p.file))
+		return cmp.Or(p.tree.tolerateRefusal(final, p.file.Chmod(attributes.Mode)), p.tree.options.Syncer.Sync(p.file))
 	}
 }
 

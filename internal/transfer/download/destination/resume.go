@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,8 +28,16 @@ const temporarySuffix = "-temporary-"
 // stagingSuffix follows the partial prefix in the name of the staging directory of a tree without [Options.Owner].
 const stagingSuffix = temporarySuffix + "staging-"
 
-// partialPrefixPattern matches the results of formatPartialPrefix.
+// partialPrefixPattern matches a result of formatPartialPrefix.
 var partialPrefixPattern = regexp.MustCompile(`^\.depotfs-[0-9a-f]{24}\.partial`)
+
+// findPartialPrefix returns "" unless baseName is that of a hidden entry.
+func findPartialPrefix(baseName string) string {
+	if !strings.HasPrefix(baseName, ".") {
+		return ""
+	}
+	return partialPrefixPattern.FindString(baseName)
+}
 
 // formatHiddenPrefix hashes finalName because it may already have the maximum length.
 func formatHiddenPrefix(finalName string) string {
@@ -85,7 +92,7 @@ func (p *Partial) takeOver(abandoned, final entry) bool {
 	stat, isCurrent := abandoned.refersTo(file)
 	isUsable := isCurrent && hasType(stat, unix.S_IFREG) && tryLock(file, unix.LOCK_EX) &&
 		// Some file systems show another owner for the user's own files, but only an owner can set a file's time.
-		(int(stat.Uid) == os.Geteuid() || abandoned.setModTime(time.Unix(stat.Mtim.Unix())) == nil)
+		(int(stat.Uid) == os.Geteuid() || abandoned.setModTime(getModTime(stat)) == nil)
 	if !isUsable || p.tree.changeParent(hidden, func() error { return hidden.replaceWith(abandoned) }) != nil {
 		file.Close()
 		return false
@@ -200,11 +207,12 @@ func (t *Tree) listPartialNames(name string) (names []string, err error) {
 }
 
 func (t *Tree) withPartialNames(name string, use func(map[string][]string)) error {
-	parent, err := t.claimName(name)
-	if err != nil {
+	_, claimErr := t.ClaimName(name)
+	parent, err := t.ensureDirectory(path.Dir(name))
+	if err = cmp.Or(claimErr, err); err != nil {
 		return err
 	}
-	contents, _ := parent.getContents() // claimName has returned its error
+	contents, _ := parent.getContents() // ClaimName has returned its error
 	parent.contentsMutex.Lock()
 	defer parent.contentsMutex.Unlock()
 	use(contents.partialNames)

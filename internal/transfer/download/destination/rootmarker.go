@@ -2,14 +2,13 @@ package destination
 
 import (
 	"os"
-	"time"
 
 	"github.com/suvela/depotfs/exnode"
 )
 
 // getRootMarker returns the empty file that a root has from its creation until it has its attributes. Its name is reserved like that of a partial file.
 func (t *Tree) getRootMarker() entry {
-	return entry{parent: t.root, parentName: RootName, name: formatPartialPrefix(RootName) + temporarySuffix + "root"}
+	return t.getRootEntry(formatPartialPrefix(RootName) + temporarySuffix + "root")
 }
 
 // claimRoot reports whether a download has created the root: this one, a killed one that left
@@ -19,7 +18,7 @@ func (t *Tree) claimRoot(state *directory, attributes exnode.Attributes) bool {
 	if !state.isNew && state.attributes == nil {
 		markerStat, markerErr := marker.stat()
 		stat, err := marker.getSibling(RootName).stat()
-		hasAttributes := getPermissions(stat) == attributes.Mode.Perm() && time.Unix(stat.Mtim.Unix()).Equal(attributes.ModTime)
+		hasAttributes := getPermissions(stat) == attributes.Mode.Perm() && getModTime(stat).Equal(attributes.ModTime)
 		if err != nil || int(stat.Uid) != os.Geteuid() || !hasAttributes && (markerErr != nil || markerStat.Uid != stat.Uid) {
 			return false
 		}

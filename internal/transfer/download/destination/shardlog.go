@@ -29,7 +29,7 @@ const newCopyName, begunPrefix = "new", "begun-"
 // OpenShardLog takes back what the shard has recorded before. transferKey tells apart the downloads into one root.
 func (t *Tree) OpenShardLog(transferKey string, own shard.Shard) *ShardLog {
 	name := fmt.Sprintf("%s%sshards-%.8x", formatPartialPrefix(RootName), temporarySuffix, sha256.Sum256([]byte(transferKey)))
-	l := &ShardLog{tree: t, directory: t.getRootMarker().getSibling(name), shard: own}
+	l := &ShardLog{tree: t, directory: t.getRootEntry(name), shard: own}
 	if t.shardLog = l; !own.IsDivided() {
 		return l
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"os"
 	"path"
 
 	"golang.org/x/sys/unix"
@@ -61,7 +60,7 @@ func (t *Tree) publishEntry(source, name string, version exnode.Version) error {
 		}
 		return t.renameEntry(formerName, t.FindNumberedName(name, version))
 	}
-	_, err := t.claimName(name)
+	_, err := t.ClaimName(name)
 	if err = cmp.Or(err, retireFormer()); err != nil { // formerName exists at this point only after a crash
 		return err
 	}
@@ -121,7 +120,7 @@ func (t *Tree) copyDirectoryAttributes(source, destination string) error {
 }
 
 func (t *Tree) readChildren(name string) ([]fs.DirEntry, error) {
-	directory, err := t.openDirectory(name, os.O_RDONLY)
+	directory, err := t.openDirectory(name)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,7 +27,7 @@ func (t *Tree) getStagingName(name string) string {
 // OpenStaging opens the staging directory of name as a tree of its own, and creates it if necessary.
 func (t *Tree) OpenStaging(name string) (staging *Tree, err error) {
 	if t.RecheckPath(name); name != RootName {
-		if _, err := t.claimName(name); err != nil {
+		if _, err := t.ClaimName(name); err != nil {
 			return nil, err
 		}
 	}
@@ -60,7 +59,7 @@ func (t *Tree) adoptStagings(name string) (hasAdopted bool) {
 	ownName := t.getStagingName(name)
 	for _, baseName := range contents.stagingNames[formatPartialPrefix(path.Base(name))] {
 		abandonedName, adoptedName := path.Join(path.Dir(name), baseName), ownName+"-"+generateNameSuffix()
-		directory, err := t.openDirectory(abandonedName, os.O_RDONLY)
+		directory, err := t.openDirectory(abandonedName)
 		if err != nil {
 			continue
 		}
@@ -92,11 +91,11 @@ func (t *Tree) HasStaging(name string) bool { return t.HasEntry(t.getStagingName
 // It does nothing if name exists or the link cannot be made, which only costs that download.
 func (t *Tree) LinkFrom(source *Tree, sourceName, name string) {
 	_ = source.withEntry(sourceName, func(from entry) error {
-		if _, err := t.claimName(name); err != nil {
+		if _, err := t.ClaimName(name); err != nil {
 			return err
 		}
 		return t.withEntry(name, func(to entry) error {
-			return unix.Linkat(int(from.parent.Fd()), from.name, int(to.parent.Fd()), to.name, 0)
+			return unix.Linkat(from.parent, from.name, to.parent, to.name, 0)
 		})
 	})
 }
@@ -146,7 +145,7 @@ func (t *Tree) visitChildren(name string, visit func(fs.DirEntry) error) error {
 		return nil
 	}
 	_ = t.setAttributes(name, exnode.Attributes{Mode: attributes.Mode | ownerAccess, ModTime: attributes.ModTime}) // if it matters, a later call fails
-	directory, err := t.openDirectory(name, os.O_RDONLY)
+	directory, err := t.openDirectory(name)
 	if err != nil {
 		return err
 	}
@@ -172,7 +171,7 @@ func (t *Tree) MoveEntry(source, destination string) error {
 
 // renameEntry is replaceEntry for a destination that has not been claimed, and whose parents may be missing.
 func (t *Tree) renameEntry(source, destination string) error {
-	if _, err := t.claimName(destination); err != nil {
+	if _, err := t.ClaimName(destination); err != nil {
 		return err
 	}
 	return t.replaceEntry(source, destination)
@@ -233,9 +232,9 @@ func (t *Tree) statEntry(name string) (stat unix.Stat_t, err error) {
 
 func (t *Tree) statDirectory(name string) (_ exnode.Attributes, isDirectory bool) {
 	stat, err := t.statEntry(name)
-	return exnode.Attributes{Mode: getPermissions(stat), ModTime: time.Unix(stat.Mtim.Unix())}, err == nil && hasType(stat, unix.S_IFDIR)
+	return exnode.Attributes{Mode: getPermissions(stat), ModTime: getModTime(stat)}, err == nil && hasType(stat, unix.S_IFDIR)
 }
 
 func (t *Tree) setAttributes(name string, attributes exnode.Attributes) error {
-	return t.withParent(name, func(target entry) error { return t.updateAttributes(target, target.getPath(), attributes) })
+	return t.withParent(name, func(target entry) error { return t.updateAttributes(target, target.name, attributes) })
 }

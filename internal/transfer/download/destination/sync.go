@@ -82,7 +82,7 @@ func SyncDirectory(localPath, name string) error {
 		return err
 	}
 	defer root.Close()
-	directory, err := (&Tree{root: root}).openDirectory(name, os.O_RDONLY)
+	directory, err := (&Tree{root: root}).openDirectory(name)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
 		return nil
 	} else if err != nil {

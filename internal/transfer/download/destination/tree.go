@@ -202,7 +202,7 @@ func (t *Tree) DeclareDirectory(name string, attributes exnode.Attributes) error
 		if err != nil || !hasType(stat, unix.S_IFDIR) {
 			return err
 		}
-		return t.tolerateRefusal(created.getPath(), created.setPermissions(stat, getPermissions(stat)&state.getWorkingMode()))
+		return t.tolerateRefusal(created, created.setPermissions(stat, getPermissions(stat)&state.getWorkingMode()))
 	})
 }
 
@@ -232,6 +232,9 @@ func (t *Tree) getDirectory(name string) *directory {
 func (t *Tree) ensureDirectory(name string) (*directory, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if state := t.getDirectory(name); state.exists {
+		return state, nil
+	}
 	return t.getDirectory(name), t.createDirectories(name)
 }
 
@@ -247,7 +250,7 @@ func (t *Tree) createDirectories(name string) error {
 	if err := t.createDirectories(path.Dir(name)); err != nil {
 		return err
 	}
-	if err := t.claimNameIn(t.getDirectory(path.Dir(name)), name); err != nil {
+	if _, err := t.claimNameIn(t.getDirectory(path.Dir(name)), name); err != nil {
 		return err
 	}
 	return t.withEntry(name, func(target entry) (err error) {
@@ -325,8 +328,8 @@ func (t *Tree) RecheckPath(name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for ; name != RootName; name = path.Dir(name) {
-		if directory, err := t.openDirectory(name, searchOnly); err == nil {
-			directory.Close()
+		if directory, err := t.openDescriptor(name, searchOnly); err == nil {
+			unix.Close(directory)
 			return
 		}
 		if deleted := t.directories[name]; deleted != nil {
@@ -344,7 +347,7 @@ func (t *Tree) finishDirectory(name string, state *directory) error {
 		t.removeRootMarker()
 	}
 	// The directory is opened first, because its final mode may forbid that. One that is write-only cannot be synced.
-	switch directory, err := t.openDirectory(name, os.O_RDONLY); {
+	switch directory, err := t.openDirectory(name); {
 	case err == nil:
 		defer t.startDirectorySync(directory)
 	case errors.Is(err, fs.ErrNotExist):
@@ -355,7 +358,7 @@ func (t *Tree) finishDirectory(name string, state *directory) error {
 	formerMode, wasUnlocked := t.unlockedModes.LoadAndDelete(name)
 	return t.withEntry(name, func(target entry) error {
 		if state.attributes != nil {
-			return t.updateAttributes(target, target.getPath(), *state.attributes)
+			return t.updateAttributes(target, target.name, *state.attributes)
 		}
 		stat, err := target.stat()
 		if err != nil || !wasUnlocked {

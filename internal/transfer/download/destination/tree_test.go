@@ -156,7 +156,7 @@ func TestDownloadedEntriesHaveACurrentAccessTime(t *testing.T) {
 	for _, name := range []string{"/sub", "/sub/file", "/sub/link"} {
 		var stat unix.Stat_t
 		require.NoError(t, unix.Lstat(root+name, &stat))
-		require.Equal(t, fileAttributes.ModTime, time.Unix(stat.Mtim.Unix()), name)
+		require.Equal(t, fileAttributes.ModTime, getModTime(stat), name)
 		require.WithinDuration(t, time.Now(), time.Unix(stat.Atim.Unix()), time.Hour, name)
 	}
 }
