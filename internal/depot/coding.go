@@ -65,11 +65,7 @@ func (b *requestBody) release() {
 // newLoadBody returns the writer for the response to a load of items.
 func (s *Server) newLoadBody(response http.ResponseWriter, request *http.Request, items []wire.LoadItem) io.Writer {
 	body := &loadBody{Writer: transport.NewBulkResponseWriter(response, request), header: response.Header(), request: request, policy: &s.compression}
-	var bodySize int64
-	for _, item := range items {
-		bodySize += item.Length
-	}
-	if compression.IsAccepted(request.Header) && compression.MayEncode(body.inspectPath(), bodySize) {
+	if compression.IsAccepted(request.Header) && compression.MayEncode(body.inspectPath(), sumLengths(items)) {
 		return body
 	}
 	return body.Writer

@@ -48,9 +48,9 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 		output:   chunk.NewWriter(s.newLoadBody(exchange, request, items)),
 	}
 	defer load.close()
-	if site := transport.GetPeer(request.Context()).Site; site != "" && site != s.config.Dialer.Credentials.Identity.Site {
-		load.link = &s.load
-	}
+	var stopCounting func()
+	load.onSent, stopCounting = s.countLoad(request, items, load.transfer.isBackground)
+	defer stopCounting()
 	load.reader.Wait = func(changed <-chan struct{}) error {
 		select {
 		case <-changed:
@@ -104,6 +104,33 @@ func (l loadResponse) writeItems(items []wire.LoadItem, readsAhead bool) error {
 	return nil
 }
 
+// countLoad adds the bytes of a load to the depot's queue until stop is called.
+func (s *Server) countLoad(request *http.Request, items []wire.LoadItem, isBackground bool) (onSent func(byteCount int64), stop func()) {
+	peer := transport.GetPeer(request.Context())
+	isRemote := peer.Site != "" && peer.Site != s.getSite()
+	var unsentBytes int64
+	if !isBackground {
+		unsentBytes = sumLengths(items)
+	}
+	s.load.addUnsentBytes(unsentBytes, false)
+	onSent = func(byteCount int64) {
+		if isRemote {
+			s.load.outboundBytes.Add(byteCount)
+		}
+		byteCount = min(byteCount, unsentBytes) // block hashes are extra
+		unsentBytes -= byteCount
+		s.load.addUnsentBytes(-byteCount, isRemote && peer.Role == identity.RoleDepot)
+	}
+	return onSent, func() { s.load.addUnsentBytes(-unsentBytes, false) }
+}
+
+func sumLengths(items []wire.LoadItem) (byteCount int64) {
+	for _, item := range items {
+		byteCount += item.Length
+	}
+	return byteCount
+}
+
 // isCopyLoad accepts the parameter urgent only from a depot, which sets it only for a manager's copy.
 func isCopyLoad(request *http.Request) bool {
 	peer, query := transport.GetPeer(request.Context()), request.URL.Query()
@@ -134,7 +161,7 @@ func declareBufferedLength(writer http.ResponseWriter, output chunk.Writer) {
 type loadResponse struct {
 	reader   *store.Reader
 	output   chunk.Writer
-	link     *loadTracker // nil unless the reader is a node at another site
+	onSent   func(byteCount int64)
 	transfer *transfer
 }
 
@@ -198,9 +225,7 @@ func (l loadResponse) writeSection(section *io.SectionReader) error {
 		if err := l.transfer.recordSent(len(data)); err != nil {
 			return err
 		}
-		if l.link != nil {
-			l.link.recordSent(len(data))
-		}
+		l.onSent(int64(len(data)))
 		if isLimited && l.output.Buffered() >= exnode.BlockSize {
 			if err := l.output.Flush(); err != nil {
 				return err

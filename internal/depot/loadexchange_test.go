@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
@@ -101,4 +103,30 @@ func TestDepotOfAnotherSiteCannotExchangeItsLoad(t *testing.T) {
 	defer client.Close()
 	_, err := client.ExchangeLoad(t.Context(), f.depots[0].Depot, &pb.DepotLoad{})
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+}
+
+func TestUsersLoadIsUnsentUntilItEndsAndLeavesThePullsQueued(t *testing.T) {
+	t.Parallel()
+	f := newSiteFixture(t, 1) // the user is at another site
+	getLoad := func() *pb.DepotLoad {
+		status, err := f.client.GetStatus(t.Context(), f.depots[0].Depot)
+		require.NoError(t, err)
+		return status.GetLoad()
+	}
+	extents := f.generateExtents(4 * exnode.BlockSize)
+	request := f.buildFillRequest(extents, 0)
+	request.IsRelay = true
+	done := f.startFill(t.Context(), request)
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		_, err := f.client.Load(t.Context(), f.depots[0].Depot, []depotclient.LoadItem{extents[0].buildLoadItem(0)},
+			func(int, int64, []byte) error { return nil })
+		assert.NoError(t, err)
+	})
+	require.Eventually(t, func() bool { return getLoad().GetUnsentBytes() > 3*exnode.BlockSize }, longTimeout, time.Millisecond)
+	require.NoError(t, f.writeRange(extents[0], 0, extents[0].data))
+	require.NoError(t, <-done)
+	reader.Wait()
+	require.Zero(t, getLoad().GetUnsentBytes())
+	require.Positive(t, getLoad().GetOutboundBytes())
 }

@@ -64,11 +64,13 @@ func (t *loadTracker) finishCommit(byteCount int64) {
 	t.meter.RecordSealed(byteCount)
 }
 
-func (t *loadTracker) recordSent(byteCount int) {
-	t.outboundBytes.Add(int64(byteCount))
+// addUnsentBytes takes a change in the bytes of a user's load. With isPulled, they have gone to a depot of another site.
+func (t *loadTracker) addUnsentBytes(byteCount int64, isPulled bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.meter.RecordSent(time.Now(), int64(byteCount))
+	if t.meter.AddUnsentBytes(byteCount); isPulled {
+		t.meter.RecordSent(time.Now(), -byteCount)
+	}
 }
 
 // recordFillLocked is [placement.LoadMeter.RecordFill], and has the site told when a fill starts or ends.

@@ -95,6 +95,7 @@ type LoadMeter struct {
 	// received measures the fills from other sites, also those of the peers that report to this depot. intake measures all its own.
 	received, intake                         RateMeter
 	queuedBytes, missingBytes, unsealedBytes int64
+	unsentBytes                              int64
 	receivedBytes                            int64 // see DepotLoad.received_bytes
 	// siteRate is the link rate in the coordinator's answer at siteRateAt.
 	siteRate   int64
@@ -157,7 +158,10 @@ func (m *LoadMeter) RecordFill(now time.Time, fill Fill, missingBytes, receivedB
 // RecordReader takes a block that the depot's cache has loaded from another site.
 func (m *LoadMeter) RecordReader(now time.Time) { m.readerAt = now }
 
-// RecordSent takes bytes that the depot has sent to another site.
+// AddUnsentBytes takes a change in the bytes that the loads in progress have yet to send.
+func (m *LoadMeter) AddUnsentBytes(byteCount int64) { m.unsentBytes += byteCount }
+
+// RecordSent takes bytes that the depot has sent to a depot of another site.
 func (m *LoadMeter) RecordSent(now time.Time, byteCount int64) { m.addOutboundBytes(now, -byteCount) }
 
 // addOutboundBytes also lets the sum decay, because an announced pull may never come.
@@ -202,7 +206,7 @@ func (m *LoadMeter) GetLoad(now time.Time) *pb.DepotLoad {
 	load := &pb.DepotLoad{
 		QueuedBytes: m.queuedBytes, OutboundBytes: int64(m.outboundBytes), LinkRate: int64(m.received.GetRate()),
 		MissingBytes: m.missingBytes, UnsealedBytes: m.unsealedBytes, IntakeRate: int64(m.intake.GetRate()), DiskRate: m.getDiskRate(),
-		Saturated: m.utilization > saturatedUtilization,
+		UnsentBytes: m.unsentBytes, Saturated: m.utilization > saturatedUtilization,
 		HasWriter: now.Sub(m.localFillAt) < reportRetention, HasReader: now.Sub(m.readerAt) < reportRetention,
 	}
 	if now.Sub(m.siteRateAt) < reportRetention {

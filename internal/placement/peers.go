@@ -30,7 +30,7 @@ type peerReport struct {
 func (m *LoadMeter) GetReport(now time.Time) (load *pb.DepotLoad, isBusy bool) {
 	load = m.GetLoad(now)
 	load.DepotId, load.ReceivedBytes = m.id[:], m.receivedBytes
-	return load, load.UnsealedBytes > 0 || load.OutboundBytes >= MinMeasuredSize || load.HasReader
+	return load, load.UnsealedBytes > 0 || load.OutboundBytes+load.UnsentBytes >= MinMeasuredSize || load.HasReader
 }
 
 // RecordReport takes the result of a peer's GetReport.
@@ -84,7 +84,7 @@ func (m *LoadMeter) setReceiving(now time.Time, peer *peerReport, isReceiving bo
 func (m *LoadMeter) expirePeers(now time.Time) {
 	for id, peer := range m.peers {
 		age, load := now.Sub(peer.receivedAt), peer.load
-		if age >= maxReportAge && (load.GetUnsealedBytes()+load.GetOutboundBytes() > 0 || load.GetHasReader() || load.GetHasWriter()) {
+		if age >= maxReportAge && (load.GetUnsealedBytes()+load.GetOutboundBytes()+load.GetUnsentBytes() > 0 || load.GetHasReader() || load.GetHasWriter()) {
 			m.setReceiving(now, peer, false, 0)
 			peer.load = &pb.DepotLoad{
 				DepotId: load.DepotId, FreeBytes: load.FreeBytes, IntakeRate: load.IntakeRate, DiskRate: load.DiskRate,

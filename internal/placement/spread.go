@@ -121,7 +121,7 @@ func (p *Pool) chooseDepot(now time.Time, depots []*pooledDepot, length int64) *
 		load, addedBytes := depot.getLoad(now, reportRetention), depot.unreportedBytes+length
 		// A depot's own peak may be low only because its sources were slow.
 		linkRate := max(cmp.Or(float64(load.GetIntakeRate()), intakeRate), intakeRate/2)
-		linkSeconds := float64(max(load.GetMissingBytes(), load.GetOutboundBytes())+addedBytes) / min(linkRate, intakeRate)
+		linkSeconds := float64(max(load.GetMissingBytes(), load.GetOutboundBytes(), load.GetUnsentBytes())+addedBytes) / min(linkRate, intakeRate)
 		return max(linkSeconds, float64(load.GetUnsealedBytes()+addedBytes)/typical.getDiskRate(depot))
 	}
 	leastSeconds := math.Inf(1)

@@ -182,3 +182,15 @@ func TestOnlyTheBacklogOfASlowDiskIsWorthADuplicate(t *testing.T) {
 	require.Zero(t, pool.EstimateSlowBacklogTime(testTime, pool.sites[1].depots[0].candidate.ID))
 	require.Equal(t, 250*time.Second, pool.EstimateSlowBacklogTime(testTime, pool.sites[2].depots[0].candidate.ID))
 }
+
+func TestDepotWhoseReadersFillItsLinkGetsNoReplica(t *testing.T) {
+	const length = 16 << 20
+	candidates := buildCandidates(1<<40, 2)
+	for busyIndex, busy := range candidates {
+		pool := newSeededPool(candidates)
+		pool.RecordLoad(testTime, busy.ID, &pb.DepotLoad{FreeBytes: 1 << 40, UnsentBytes: 4 * length})
+		target, err := pool.ChooseTarget(testTime, TargetRequest{Request: Request{Count: 1, Length: length}})
+		require.NoError(t, err)
+		require.Equal(t, candidates[1-busyIndex].ID, target.ID)
+	}
+}

@@ -1321,6 +1321,7 @@ type DepotLoad struct {
 	HasReader     bool                   `protobuf:"varint,214,opt,name=has_reader,json=hasReader,proto3" json:"has_reader,omitempty"`             // the depot's cache is loading from other sites
 	ReceivedBytes int64                  `protobuf:"varint,215,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"` // a counter of the bytes that link_rate measures
 	DepotId       []byte                 `protobuf:"bytes,216,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`                    // set in an exchange and in peers
+	UnsentBytes   int64                  `protobuf:"varint,400,opt,name=unsent_bytes,json=unsentBytes,proto3" json:"unsent_bytes,omitempty"`       // of the loads in progress, from any site, except in the background
 	Peers         []*DepotLoad           `protobuf:"bytes,217,rep,name=peers,proto3" json:"peers,omitempty"`                                       // the site's other depots; only in a status, and in the first and last message of a fill or store
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1445,6 +1446,13 @@ func (x *DepotLoad) GetDepotId() []byte {
 		return x.DepotId
 	}
 	return nil
+}
+
+func (x *DepotLoad) GetUnsentBytes() int64 {
+	if x != nil {
+		return x.UnsentBytes
+	}
+	return 0
 }
 
 func (x *DepotLoad) GetPeers() []*DepotLoad {
@@ -2375,7 +2383,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\arefused\x18\x05 \x01(\bR\arefused\x1an\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\aoutcome\x121\n" +
-	"\asources\x18\x02 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\asources\"\xee\x03\n" +
+	"\asources\x18\x02 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\asources\"\x92\x04\n" +
 	"\tDepotLoad\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12\x1b\n" +
 	"\tlink_rate\x18\x02 \x01(\x03R\blinkRate\x12\x1c\n" +
@@ -2393,7 +2401,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\n" +
 	"has_reader\x18\xd6\x01 \x01(\bR\thasReader\x12&\n" +
 	"\x0ereceived_bytes\x18\xd7\x01 \x01(\x03R\rreceivedBytes\x12\x1a\n" +
-	"\bdepot_id\x18\xd8\x01 \x01(\fR\adepotId\x12,\n" +
+	"\bdepot_id\x18\xd8\x01 \x01(\fR\adepotId\x12\"\n" +
+	"\funsent_bytes\x18\x90\x03 \x01(\x03R\vunsentBytes\x12,\n" +
 	"\x05peers\x18\xd9\x01 \x03(\v2\x15.depotfs.v1.DepotLoadR\x05peers\"@\n" +
 	"\x13ExchangeLoadRequest\x12)\n" +
 	"\x04load\x18\x01 \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load\"A\n" +
