@@ -97,6 +97,7 @@ func Open(config Config) (*Server, error) {
 	s.id, s.store = allocations.GetSecret().DepotID(), allocations
 	s.stopCache = s.startCache()
 	s.traffic.inbound, s.traffic.outbound = newBandwidthLimit(config.MaxRate), newBandwidthLimit(config.MaxRate)
+	s.traffic.startedAt = time.Now()
 	s.stopLoadTracker = s.startLoadTracker()
 	s.registerMetrics()
 	s.registerRoutes()
@@ -180,46 +181,24 @@ func (s *Server) Close() {
 
 // Status is a snapshot of a depot's space and load.
 type Status struct {
+	store.Usage
 	ID              exnode.DepotID
+	FileSystemID    uint64
 	CapacityBytes   int64
-	UsedBytes       int64 // including stores in progress
-	FreeBytes       int64 // also limited by the free space of the disk
-	AllocationCount int64
 	MaxLease        time.Duration
 	ActiveTransfers int   // peak number of user transfers in the last few seconds
 	LinkRate        int64 // peak bytes per second of the fills from other sites; zero if unknown
 	InboundBytes    int64 // file bytes from other sites since the start
 	OutboundBytes   int64
-	Damage          store.Damage
 	Cache           cache.Status
-	DeficitBytes    int64 // see [store.Usage]
-	HasStalledRead  bool
-
-	ReclaimableBytes    int64
-	FileSystemID        uint64
-	FileSystemFreeBytes int64
 }
 
 // GetStatus returns the current status. It does not wait for a disk write.
 func (s *Server) GetStatus() Status {
-	usage := s.store.GetUsage()
 	return Status{
-		ID:              s.id,
-		CapacityBytes:   s.config.Capacity,
-		UsedBytes:       usage.UsedBytes,
-		FreeBytes:       usage.FreeBytes,
-		AllocationCount: usage.AllocationCount,
-		MaxLease:        s.config.MaxLease,
-		ActiveTransfers: s.traffic.getRecentUserCount(),
-		LinkRate:        s.load.getLoad().GetLinkRate(),
-		InboundBytes:    s.load.inboundBytes.Load(),
-		OutboundBytes:   s.load.outboundBytes.Load(),
-		Damage:          usage.Damage,
-		DeficitBytes:    usage.DeficitBytes,
-		HasStalledRead:  usage.HasStalledRead,
-
-		ReclaimableBytes: usage.ReclaimableBytes, FileSystemID: usage.FileSystemID, FileSystemFreeBytes: usage.FileSystemFreeBytes,
-		Cache: s.cache.GetStatus(),
+		Usage: s.store.GetUsage(), ID: s.id, FileSystemID: s.store.ReadFileSystemID(), CapacityBytes: s.config.Capacity,
+		MaxLease: s.config.MaxLease, ActiveTransfers: s.traffic.getRecentUserCount(), LinkRate: s.load.getLoad().GetLinkRate(),
+		InboundBytes: s.load.inboundBytes.Load(), OutboundBytes: s.load.outboundBytes.Load(), Cache: s.cache.GetStatus(),
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 type trafficShaper struct {
 	inbound, outbound bandwidthLimit
 	links             linkQueues
+	startedAt         time.Time // aligns the progress reports of all transfers, which then share packets
 
 	mutex         sync.Mutex
 	userCount     int // user transfers in progress

@@ -122,7 +122,7 @@ func (t *transfer) recordBytes(byteCount int) error {
 
 // reportProgress calls send periodically, on another goroutine, until stop returns.
 func (t *transfer) reportProgress(send func(*pb.DepotProgress)) (stop func()) {
-	return wait.RunPeriodically(wire.ProgressInterval, func() {
+	return wait.RunAligned(t.shaper.startedAt, wire.ProgressInterval, func() {
 		activity := t.getActivity()
 		isDiskQueue := activity == depotclient.ActivityQueued && depotclient.Activity(t.activity.Load()) == depotclient.ActivityDisk
 		send(&pb.DepotProgress{ProcessedBytes: t.processedBytes.Load(), Activity: activity, IsDiskQueue: isDiskQueue})

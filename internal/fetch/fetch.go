@@ -136,6 +136,8 @@ type Fetcher struct {
 	flow   *link.Flow
 	health *link.Health
 	hashes *hashCache
+	// createdAt aligns the ticks of all jobs.
+	createdAt time.Time
 	// timeouts has the time at which a job last gave up on each depot that has not answered since.
 	// Its key includes the address, because one caller's may be outdated.
 	timeouts *lru.Cache[exnode.Depot, time.Time]
@@ -157,7 +159,7 @@ func New(config Config) *Fetcher {
 	sectionDepots, _ := lru.New[sectionKey, exnode.DepotID](recentSectionCount)
 	return &Fetcher{
 		config: config, flow: config.Network.Receive, health: config.Network.Health, hashes: newHashCache(),
-		timeouts: timeouts, announcements: announcements, sectionDepots: sectionDepots,
+		timeouts: timeouts, announcements: announcements, sectionDepots: sectionDepots, createdAt: time.Now(),
 	}
 }
 

@@ -460,3 +460,23 @@ func TestJobsThatShareSourcesRunFewStreamsEach(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowJobsThatShareSourcesGetNoFurtherStreams(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const jobCount = 3
+		extent := f.StoreExtent(0, make([]byte, MaxRequestBytes), f.Depots[1])
+		f.SetBehavior(fetchtest.Behavior{BlockTime: 200 * time.Millisecond}, f.Depots[1])
+		var jobs sync.WaitGroup
+		for range jobCount {
+			jobs.Go(func() {
+				pulled := &Range{Extent: extent, Length: extent.Length, SharesSources: true}
+				pulled.OnBlock = func(int64, []byte, exnode.BlockHashes) error { return nil }
+				f.fetcher.Fetch(t.Context(), []*Range{pulled})
+				assert.NoError(t, pulled.Err)
+			})
+		}
+		time.Sleep(2 * sharedStartTime)
+		assert.Equal(t, jobCount*minSharedAttempts, f.fetcher.flow.CountStreams())
+		jobs.Wait()
+	})
+}

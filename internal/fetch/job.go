@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	// order, and the jobs' first bursts lose few packets. It gets further streams only after sharedStartTime. While paths have queues,
 	// the process stays within maxSharedStreams: TCP divides a full link by streams, so more would delay readers (journal/extents-in-order.md).
 	sharedAttempts, sharedStartTime, maxSharedStreams = 4, time.Second, 32
+	// Beyond minSharedAttempts, a full path must have room for the stream. More would slow each, and that would add still more.
+	minSharedAttempts = 2
 	// Each request leaves its stream idle for a round trip, so those of such a job have one range for each roundTripPerRange.
 	roundTripPerRange = 60 * time.Millisecond
 	// minSharedUnit is the smallest request within a site, to a site's cache or of a job that shares its sources.
@@ -67,7 +70,7 @@ func (j *job) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	j.announceTasks(ctx)
-	ticker := time.NewTicker(reviewInterval)
+	ticker := time.NewTimer(wait.GetAlignedDelay(j.createdAt, reviewInterval))
 	defer ticker.Stop()
 	// The end of ctx needs no case: it ends every attempt, and the next tick notices it otherwise.
 	for isRunning := j.handleEvent(ctx, func() {}); isRunning; {
@@ -78,6 +81,7 @@ func (j *job) run(ctx context.Context) {
 		case <-j.streamFreed:
 			isRunning = j.handleEvent(ctx, func() {})
 		case <-ticker.C:
+			ticker.Reset(wait.GetAlignedDelay(j.createdAt, reviewInterval))
 			isRunning = j.handleEvent(ctx, func() { j.idleTime += reviewInterval })
 		case finished := <-j.finishedAttempts:
 			isRunning = j.handleEvent(ctx, func() {
@@ -215,9 +219,11 @@ func (j *job) hasRoomForAttempt() bool {
 		}
 	}
 	if j.isSharingSources() {
-		// A long path gives each stream little, so a job that has outlasted the start needs more of them.
-		mayAdd := j.getMaxSharedAttempts() == sharedAttempts && time.Since(j.operation.startedAt) >= sharedStartTime
-		return count < j.getMaxSharedAttempts() || mayAdd && count < maxAttemptsPerJob && j.flow.CountStreams() < maxSharedStreams
+		maxCount := j.getMaxSharedAttempts()
+		if maxCount == sharedAttempts && time.Since(j.operation.startedAt) >= sharedStartTime && j.flow.CountStreams() < maxSharedStreams {
+			maxCount = maxAttemptsPerJob // a long path gives each stream little
+		}
+		return count < minSharedAttempts || count < maxCount && j.flow.HasRoomOnFullPaths()
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
 }

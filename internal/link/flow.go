@@ -120,6 +120,13 @@ func (f *Flow) HasClearPaths() bool {
 	return f.hasClearPaths
 }
 
+// HasRoomOnFullPaths reports whether one more stream would leave each enough packets in flight to recover from a loss without a timeout.
+func (f *Flow) HasRoomOnFullPaths() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.isMeasured(f.all) || float64(len(f.streams)) < f.limit.countStreams(f.all.getGoodput(), minQueuedWindow)
+}
+
 // ChooseUnit returns the size of the next request, a power of two, when unstartedBytes should be spread over all streams.
 func (f *Flow) ChooseUnit(unstartedBytes int64) int64 {
 	f.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -69,27 +70,44 @@ type QueueLocator struct {
 // RestoreRoundTrips takes round trips without queues, for a caller whose load starts with its first probe.
 func (l *QueueLocator) RestoreRoundTrips(roundTrips RoundTrips) { l.bases[0] = roundTrips }
 
-// LocateQueue probes targets once. A site's first probe shows no queue, so it should precede the load.
+// LocateQueue probes targets in a random order, and skips those that cannot change the result.
+// A site's first probe shows no queue, so it should precede the load.
 func (l *QueueLocator) LocateQueue(ctx context.Context, targets []exnode.Depot) QueueLocation {
 	spacing := probeSpacing
 	if time.Since(l.rotatedAt) >= baseRetention { // as in the first round, which may have only a moment before the load
 		l.bases, l.rotatedAt, spacing = [2]RoundTrips{{}, l.bases[0]}, time.Now(), 0
 	}
+	var mutex sync.Mutex
 	var localQueues, remoteQueues []bool
-	for index, roundTrip := range l.probeTargets(ctx, targets, spacing) {
-		site := targets[index].Site
-		base := min(cmp.Or(l.bases[0][site], math.MaxInt64), cmp.Or(l.bases[1][site], math.MaxInt64))
-		if roundTrip > 0 && roundTrip < locatorTimeout {
-			l.bases[0][site] = min(cmp.Or(l.bases[0][site], roundTrip), roundTrip)
+	var probes sync.WaitGroup
+	for order, index := range rand.Perm(len(targets)) {
+		site, queues := targets[index].Site, &remoteQueues
+		if site == l.Site {
+			queues = &localQueues
 		}
-		switch {
-		case roundTrip == 0 || base == math.MaxInt64: // a firewall may drop every probe of a site
-		case site == l.Site:
-			localQueues = append(localQueues, roundTrip-base > queueThreshold)
-		default:
-			remoteQueues = append(remoteQueues, roundTrip-base > queueThreshold)
+		if order > 0 && wait.Sleep(ctx, spacing) != nil {
+			break
 		}
+		mutex.Lock()
+		isDecided := slices.Contains(remoteQueues, false) || slices.Contains(*queues, false)
+		mutex.Unlock()
+		if isDecided && spacing > 0 {
+			continue
+		}
+		probes.Go(func() {
+			roundTrip := l.probeTarget(ctx, targets[index])
+			mutex.Lock()
+			defer mutex.Unlock()
+			base := min(cmp.Or(l.bases[0][site], math.MaxInt64), cmp.Or(l.bases[1][site], math.MaxInt64))
+			if roundTrip > 0 && roundTrip < locatorTimeout {
+				l.bases[0][site] = min(cmp.Or(l.bases[0][site], roundTrip), roundTrip)
+			}
+			if roundTrip > 0 && base < math.MaxInt64 { // a firewall may drop every probe of a site
+				*queues = append(*queues, roundTrip-base > queueThreshold)
+			}
+		})
 	}
+	probes.Wait()
 	switch {
 	case len(remoteQueues) == 0:
 		return QueueUnknown
@@ -102,25 +120,15 @@ func (l *QueueLocator) LocateQueue(ctx context.Context, targets []exnode.Depot) 
 	}
 }
 
-// probeTargets returns locatorTimeout for a probe that timed out, as in a deep queue, and zero for one that was refused.
-func (l *QueueLocator) probeTargets(ctx context.Context, targets []exnode.Depot, spacing time.Duration) []time.Duration {
-	roundTrips := make([]time.Duration, len(targets))
-	var probes sync.WaitGroup
-	for index, target := range targets {
-		probes.Go(func() {
-			if wait.Sleep(ctx, time.Duration(index)*spacing) != nil {
-				return
-			}
-			startedAt := time.Now()
-			ctx, cancel := context.WithTimeout(ctx, locatorTimeout)
-			defer cancel()
-			if roundTrip, err := l.MeasureRoundTrip(ctx, target.Address); err == nil {
-				roundTrips[index] = roundTrip
-			} else if time.Since(startedAt) >= locatorTimeout {
-				roundTrips[index] = locatorTimeout
-			}
-		})
+// probeTarget returns locatorTimeout for a probe that timed out, as in a deep queue, and zero for one that was refused.
+func (l *QueueLocator) probeTarget(ctx context.Context, target exnode.Depot) time.Duration {
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, locatorTimeout)
+	defer cancel()
+	if roundTrip, err := l.MeasureRoundTrip(ctx, target.Address); err == nil {
+		return roundTrip
+	} else if time.Since(startedAt) >= locatorTimeout {
+		return locatorTimeout
 	}
-	probes.Wait()
-	return roundTrips
+	return 0
 }

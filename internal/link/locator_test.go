@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -106,5 +107,19 @@ func TestLocatorTakesABriefStallForNoQueue(t *testing.T) {
 		locator.LocateQueue(t.Context(), locatorTargets[2:])
 		stallEnd = time.Now().Add(80 * time.Millisecond)
 		require.Equal(t, QueueNowhere, locator.LocateQueue(t.Context(), locatorTargets[2:]))
+	})
+}
+
+func TestLocatorStopsOnceAnotherSiteShowsNoQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var probeCount atomic.Int64
+		locator := QueueLocator{Site: "own", MeasureRoundTrip: func(context.Context, string) (time.Duration, error) {
+			probeCount.Add(1)
+			return time.Millisecond, nil
+		}}
+		locator.LocateQueue(t.Context(), locatorTargets)
+		require.EqualValues(t, len(locatorTargets), probeCount.Swap(0), "the first round measures every site")
+		require.Equal(t, QueueNowhere, locator.LocateQueue(t.Context(), locatorTargets))
+		require.LessOrEqual(t, probeCount.Load(), int64(2))
 	})
 }

@@ -18,8 +18,9 @@ const (
 	secondProbeDelay, idleThreshold = 15 * time.Millisecond, 3 * time.Millisecond
 	pathProbeTimeout                = 3 * time.Second
 	// probesPerInterval is enough for a percentile on a long path. minProbeInterval bounds the load on a short one.
-	probesPerInterval = 8
-	minProbeInterval  = 50 * time.Millisecond
+	// After its start, a flow of few streams, as at most depots, sends only one for every two. A probe costs as much as a request.
+	probesPerInterval, minProbesPerInterval = 8, 3
+	minProbeInterval                        = 50 * time.Millisecond
 )
 
 // The paths are probed with TCP handshakes. A kernel answers those, so they show the queues of the
@@ -87,7 +88,11 @@ func (f *Flow) sampleStreams() {
 			return
 		}
 		depot := f.chooseProbeTarget(f.streams[rand.IntN(len(f.streams))].farEnd)
-		interval = max(minProbeInterval, f.limit.GetInterval()/probesPerInterval)
+		probeCount := probesPerInterval
+		if !f.isStarting(f.all) {
+			probeCount = min(probeCount, max(minProbesPerInterval, len(f.streams)/2))
+		}
+		interval = max(minProbeInterval, f.limit.GetInterval()/time.Duration(probeCount))
 		f.mutex.Unlock()
 		go f.probePath(depot)
 	}

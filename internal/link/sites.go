@@ -55,10 +55,10 @@ func (f *Flow) isMeasured(measured meter) bool {
 	return measured.totalActiveSeconds >= f.limit.GetInterval().Seconds() && time.Since(measured.updatedAt) < rateRetention
 }
 
-// isStarting reports whether a cache may still be waiting for its tracker and its connections. Its readers have not
-// filled the link by then, so a direct stream would look much faster. It requires f.mutex.
-func (f *Flow) isStarting(local meter) bool {
-	return local.totalActiveSeconds < coldIntervals*f.limit.GetInterval().Seconds()
+// isStarting reports whether streams may still be waiting for their connections, or those to a cache for its tracker. Readers have not
+// filled the link by then, so a direct stream would look much faster than a cache. It requires f.mutex.
+func (f *Flow) isStarting(measured meter) bool {
+	return measured.totalActiveSeconds < coldIntervals*f.limit.GetInterval().Seconds()
 }
 
 // EstimateCost orders the depots from which byteCount bytes could come. It is the seconds that a stream takes there, so

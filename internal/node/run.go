@@ -80,7 +80,7 @@ func (d Directory) loadDialer(config Config) (transport.Dialer, error) {
 func listenOn(address string) (net.Listener, error) {
 	const retryInterval, attemptCount = 50 * time.Millisecond, 60
 	for attempt := 1; ; attempt++ {
-		listener, err := net.Listen("tcp", address)
+		listener, err := (&net.ListenConfig{Control: transport.DeferAccept}).Listen(context.Background(), "tcp", address)
 		if !errors.Is(err, syscall.EADDRINUSE) || attempt == attemptCount {
 			return listener, err
 		}

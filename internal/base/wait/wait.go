@@ -38,16 +38,27 @@ func WithStallTimeout(parent context.Context, timeout time.Duration, cause error
 // RunPeriodically calls onTick after each interval, one call at a time, until stop returns. onTick must
 // not call stop. Unlike a loop over a ticker, it starts no goroutine for work that ends within interval.
 func RunPeriodically(interval time.Duration, onTick func()) (stop func()) {
+	return RunAligned(time.Now(), interval, onTick)
+}
+
+// GetAlignedDelay returns the time until a multiple of interval after origin, which is between half an interval and one and a half.
+// Timers with the same origin fire together. Waking an idle process costs far more than what most ticks do.
+func GetAlignedDelay(origin time.Time, interval time.Duration) time.Duration {
+	return interval + interval/2 - (time.Since(origin)+interval/2)%interval
+}
+
+// RunAligned is RunPeriodically with the delays of GetAlignedDelay.
+func RunAligned(origin time.Time, interval time.Duration, onTick func()) (stop func()) {
 	var mutex sync.Mutex
 	var timer *time.Timer
 	var isStopped bool
 	mutex.Lock()
 	defer mutex.Unlock()
-	timer = time.AfterFunc(interval, func() {
+	timer = time.AfterFunc(GetAlignedDelay(origin, interval), func() {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if !isStopped {
-			timer.Reset(interval)
+			timer.Reset(GetAlignedDelay(origin, interval))
 			onTick()
 		}
 	})

@@ -75,12 +75,13 @@ type Client struct {
 
 	dialer      transport.Dialer
 	compression compression.Policy
+	createdAt   time.Time
 }
 
 // New returns a client that connects through dialer.
 func New(dialer transport.Dialer) *Client {
 	client := &Client{
-		dialer:  dialer,
+		dialer: dialer, createdAt: time.Now(),
 		control: dialer.NewClient(identity.RoleDepot),
 		loads:   dialer.NewClient(identity.RoleDepot),
 		stores:  newConnectionPool(dialer.NewTransport(identity.RoleDepot)),

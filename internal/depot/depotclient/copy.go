@@ -33,8 +33,7 @@ type CallOptions struct {
 func (c *Client) Verify(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey, options CallOptions) ([]Allocation, error) {
 	request := &pb.VerifyRequest{ReadKeys: wire.PackKeys(keys), Background: options.Background, Idle: options.Idle}
 	sentAt := time.Now()
-	procedure := newProcedure[pb.VerifyRequest, pb.VerifyResponse](c, depot, pbconnect.DepotServiceVerifyProcedure)
-	response, err := callWithProgress(ctx, procedure, request, (*pb.VerifyResponse).GetProgress, options)
+	response, err := callWithProgress(ctx, c, depot, pbconnect.DepotServiceVerifyProcedure, request, (*pb.VerifyResponse).GetProgress, options)
 	if err != nil {
 		return nil, classifyCallError(ctx, depot, err)
 	}
@@ -80,8 +79,7 @@ func (c *Client) Copy(ctx context.Context, request CopyRequest) ([]CopyResult, e
 		message.Items = append(message.Items, encoded)
 	}
 	sentAt := time.Now()
-	procedure := newProcedure[pb.CopyRequest, pb.CopyResponse](c, request.Source, pbconnect.DepotServiceCopyProcedure)
-	response, err := callWithProgress(ctx, procedure, message, (*pb.CopyResponse).GetProgress, request.CallOptions)
+	response, err := callWithProgress(ctx, c, request.Source, pbconnect.DepotServiceCopyProcedure, message, (*pb.CopyResponse).GetProgress, request.CallOptions)
 	if err != nil {
 		return nil, classifyCallError(ctx, request.Source, err)
 	}
@@ -105,14 +103,14 @@ func (c *Client) Copy(ctx context.Context, request CopyRequest) ([]CopyResult, e
 }
 
 // callWithProgress makes a server-streaming call under a watchdog and returns its last message.
-func callWithProgress[Request, Response any](ctx context.Context, procedure *connect.Client[Request, Response], request *Request,
+func callWithProgress[Request, Response any](ctx context.Context, c *Client, depot exnode.Depot, procedure string, request *Request,
 	getProgress func(*Response) *pb.DepotProgress, options CallOptions,
 ) (last *Response, err error) {
 	watchdog := newWatchdog(options.StallTimeout)
 	watchdog.waitsForDisk = options.WaitsForDisk
-	ctx, cancel := watchdog.watchContext(ctx)
+	ctx, cancel := watchdog.watchContext(ctx, c.createdAt)
 	defer cancel(nil)
-	stream, err := procedure.CallServerStream(ctx, connect.NewRequest(request))
+	stream, err := newProcedure[Request, Response](c, depot, procedure).CallServerStream(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

@@ -72,8 +72,7 @@ func (c *Client) Fill(ctx context.Context, request FillRequest) ([]FillResult, e
 		return response.GetProgress()
 	}
 	sentAt := time.Now()
-	procedure := newProcedure[pb.FillRequest, pb.FillResponse](c, request.Target, pbconnect.DepotServiceFillProcedure)
-	response, err := callWithProgress(ctx, procedure, request.encode(), getProgress, request.CallOptions)
+	response, err := callWithProgress(ctx, c, request.Target, pbconnect.DepotServiceFillProcedure, request.encode(), getProgress, request.CallOptions)
 	if err != nil {
 		return nil, classifyCallError(ctx, request.Target, err)
 	} else if response.GetRefused() {

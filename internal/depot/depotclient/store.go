@@ -121,7 +121,7 @@ type storeCall struct {
 
 // run returns nil only if every item has a result.
 func (c *storeCall) run(ctx context.Context, client *Client, bodySize int64) error {
-	ctx, cancel := c.watchdog.watchContext(ctx)
+	ctx, cancel := c.watchdog.watchContext(ctx, client.createdAt)
 	defer cancel(nil)
 	conn, err := client.stores.acquire(ctx, c.Target.Address)
 	if err != nil {

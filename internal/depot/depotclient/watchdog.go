@@ -43,10 +43,10 @@ func newWatchdog(stallTimeout time.Duration) *watchdog {
 }
 
 // watchContext returns a context that is cancelled, with ErrStalled as its cause, when the depot stalls.
-// The caller must call the cancel function, even if ctx ends first.
-func (w *watchdog) watchContext(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+// The caller must call the cancel function, even if ctx ends first. origin aligns the ticks.
+func (w *watchdog) watchContext(ctx context.Context, origin time.Time) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	stop := wait.RunPeriodically(wire.ProgressInterval, func() {
+	stop := wait.RunAligned(origin, wire.ProgressInterval, func() {
 		if err := w.advanceTime(wire.ProgressInterval); err != nil {
 			cancel(err)
 		}

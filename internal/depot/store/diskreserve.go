@@ -104,8 +104,8 @@ func computeFileSystemID(boot platform.BootID, wallClockOffset time.Duration, ho
 	return hash.Sum64()
 }
 
-// readFileSystemID is not cached, because a clock step changes the result for every store of the kernel.
-func (s *Store) readFileSystemID() uint64 {
+// ReadFileSystemID is not cached, because a clock step changes the result for every store of the kernel.
+func (s *Store) ReadFileSystemID() uint64 {
 	boot, _ := platform.ReadBootClock()
 	hostname, _ := os.Hostname()
 	return computeFileSystemID(boot, platform.ReadWallClockOffset(), hostname, s.directoryID.Device)

@@ -186,14 +186,13 @@ type Usage struct {
 	// ReclaimableBytes is the rise of FreeBytes less DeficitBytes once the disk space of freed allocations is reclaimed.
 	ReclaimableBytes int64
 	HasStalledRead   bool
-	// The stores of one host with the same FileSystemID share FileSystemFreeBytes, the free space beyond the reserve.
-	FileSystemID        uint64
+	// The stores with the same [Store.ReadFileSystemID] share FileSystemFreeBytes, the free space beyond the reserve.
 	FileSystemFreeBytes int64
 }
 
 // GetUsage returns the current counters.
 func (s *Store) GetUsage() Usage {
-	usableBytes, fileSystemID := s.reserve.readUsableBytes(), s.readFileSystemID()
+	usableBytes := s.reserve.readUsableBytes()
 	diskFreeBytes := usableBytes + s.reserve.getCacheSize()
 	switch fault := s.writeCheck.fault.Load(); {
 	case s.directory.stalledWriteCount.Load() > 0:
@@ -222,7 +221,7 @@ func (s *Store) GetUsage() Usage {
 		DeficitBytes:    min(max(0, -diskFreeBytes, s.usedBytes-s.config.Capacity), s.usedBytes),
 		HasStalledRead:  s.stalledReadCount.Load() > 0,
 
-		ReclaimableBytes: reclaimableBytes, FileSystemID: fileSystemID, FileSystemFreeBytes: usableBytes,
+		ReclaimableBytes: reclaimableBytes, FileSystemFreeBytes: usableBytes,
 	}
 }
 

@@ -39,3 +39,11 @@ func setMaxUnsentBytes(conn *net.TCPConn, byteCount int) {
 		})
 	}
 }
+
+// DeferAccept makes the kernel keep each new connection of a listener until its first bytes, or for a few seconds.
+// The handshakes of [Dialer.MeasureRoundTrip] then do not wake the process. It is a [net.ListenConfig.Control].
+func DeferAccept(_, _ string, listener syscall.RawConn) error {
+	return listener.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 3) // some sandboxes lack it
+	})
+}
