@@ -30,11 +30,6 @@ func (e *Engine) RunBatch(
 		return err
 	}
 	o, source := e.newOperation(ctx, options), sha256.Sum256([]byte("batch "+identity))
-	defer o.cancel(nil)
-	o.setRoot(root)
-	if err := o.openSession(session.Options{Source: source[:], Selection: source[:], Kind: getUploadKind(true)}); err != nil {
-		return err
-	}
 	declareNames := func(names, confirmedNames []string) error {
 		d := newDeclarations(map[string]bool{})
 		if o.isRootNew {
@@ -46,7 +41,7 @@ func (e *Engine) RunBatch(
 		}
 		return o.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // the uploads report a refusal of their directories
 	}
-	_, err = o.run(func() error {
+	_, err = o.runOnce(root, session.Options{Source: source[:], Selection: source[:], Kind: getUploadKind(true)}, func() error {
 		names := []string{fmt.Sprintf("./batch-%x", source)} // no source has such a name
 		if err := declareNames(names, nil); err != nil {
 			return err

@@ -17,12 +17,7 @@ func (e *Engine) Copy(ctx context.Context, source exnode.ExNode, remotePath stri
 		return Result{}, err
 	}
 	o := e.newOperation(ctx, options)
-	defer o.cancel(nil)
-	o.root = remotePath
-	if err := o.openSession(session.Options{ExpectedBytes: source.Size}); err != nil {
-		return Result{}, err
-	}
-	return o.run(func() error {
+	return o.runOnce(exnode.File{Path: remotePath}, session.Options{ExpectedBytes: source.Size}, func() error {
 		o.addProgress(Progress{TotalFiles: 1, TotalBytes: source.Size})
 		if err := o.session.Reserve(o.ctx, source.Size); err != nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"io/fs"
 	"iter"
 	"maps"
 	"path"
@@ -27,7 +26,6 @@ type treeImport struct {
 	*operation
 	portable    *exnode.Portable
 	copyRecords map[string][]byte
-	modes       localsource.DirectoryModes
 	entries     []*importedEntry // in the order of the exNodes, which are too large to keep
 }
 
@@ -59,12 +57,8 @@ func (e *Engine) Import(
 	}
 	source := sha256.Sum256([]byte(portable.Root))
 	u := &treeImport{operation: e.newOperation(ctx, options), portable: portable, copyRecords: copyRecords}
-	defer u.cancel(nil)
-	u.setRoot(root)
-	if err := u.openSession(session.Options{Source: source[:], Kind: getUploadKind(portable.IsTree), GetClosedBits: u.getClosedBits}); err != nil {
-		return Result{}, err
-	}
-	return u.run(u.saveTree)
+	u.modes = &localsource.DirectoryModes{}
+	return u.runOnce(root, session.Options{Source: source[:], Kind: getUploadKind(portable.IsTree)}, u.saveTree)
 }
 
 // saveTree has the stages of a pipeline.
@@ -198,10 +192,6 @@ func (u *treeImport) reserveAndCollectDeclarations() (_ *declarations, err error
 	}
 	u.addProgress(progress)
 	return d, u.session.Reserve(u.ctx, reservedBytes)
-}
-
-func (u *treeImport) getClosedBits(remotePath string) fs.FileMode {
-	return u.modes.GetClosedBits(u.getRelativePath(getFinalPath(remotePath)))
 }
 
 func (u *treeImport) compareEntries(isSelected func(remotePath string) bool) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"path"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
@@ -52,6 +54,8 @@ type operation struct {
 	// leavesRootOpen keeps a successful operation from completing its upload.
 	leavesRootOpen bool
 
+	modes *localsource.DirectoryModes // of the source, if it has directories
+
 	session *session.Session
 	commits errgroup.Group
 
@@ -65,6 +69,16 @@ func (e *Engine) newOperation(ctx context.Context, options Options) *operation {
 	o := &operation{reporter: reporter{options: options}, cluster: e.cluster, reader: e.reader, md5s: e.md5s}
 	o.ctx, o.cancel = context.WithCancelCause(transport.WithPurpose(ctx, transport.PurposeInspect)) // a comparison is no download
 	return o
+}
+
+// runOnce runs saveFiles in a session of its own at root, which is a result of resolveRoot.
+func (o *operation) runOnce(root exnode.File, upload session.Options, saveFiles func() error) (Result, error) {
+	defer o.cancel(nil)
+	o.setRoot(root)
+	if err := o.openSession(upload); err != nil {
+		return Result{}, err
+	}
+	return o.run(saveFiles)
 }
 
 // setRoot takes a result of resolveRoot.
@@ -93,7 +107,11 @@ func getUploadKind(isTree bool) pb.UploadKind {
 
 func (o *operation) openSession(upload session.Options) (err error) {
 	upload.Root, upload.Policy, upload.OnWait = o.root, o.options.getPolicy(), o.reportWait
-	upload.GetProgress = o.encodeProgress
+	if upload.GetProgress = o.encodeProgress; o.modes != nil {
+		upload.GetClosedBits = func(remotePath string) fs.FileMode {
+			return o.modes.GetClosedBits(o.getRelativePath(getFinalPath(remotePath)))
+		}
+	}
 	o.session, err = session.Open(o.ctx, o.cluster, upload)
 	return err
 }

@@ -96,9 +96,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 	wereRemainders := e.removeArgumentRemainders(ctx, localPaths, destination, options)
 	state, err := newPut(localPaths, destination, options)
 	if localsource.IsAbsent(err) && (wereRemainders || e.isShardRemoved(ctx, localPaths, destination, options)) {
-		if options.OnNotice != nil {
-			options.OnNotice(strings.Join(localPaths, ", ") + " has been saved and removed already")
-		}
+		(&reporter{options: options}).sendNotice(strings.Join(localPaths, ", ") + " has been saved and removed already")
 		return Result{}, nil
 	} else if err != nil {
 		return Result{}, err
@@ -274,10 +272,7 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 		return root, err
 	})
 	go getRoot() //nolint:errcheck // the call below gets the same result
-	upload := p.upload
-	upload.GetClosedBits = func(remotePath string) os.FileMode {
-		return p.tree.GetClosedBits(p.getRelativePath(getFinalPath(remotePath)))
-	}
+	p.modes = &p.tree.DirectoryModes
 	mayBeNew := func() bool {
 		return p.watch == nil && p.upload.Run == nil && len(p.removals.files) == 0 && !p.options.DryRun && p.options.IfVersion == nil &&
 			!isKnownToBeUsed.Load() && p.ctx.Err() == nil
@@ -285,7 +280,7 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 	if p.root = destination.getRoot(p.ownName); p.watch != nil {
 		p.cluster.Timeout = watchTimeout
 	} else if byteCount := p.measureTree(mayBeNew); mayBeNew() {
-		optimistic := upload
+		optimistic := p.upload
 		optimistic.RequiresNewRoot, optimistic.ExpectedBytes = true, byteCount
 		p.setRoot(exnode.File{Path: p.root})
 		if err := p.openSession(optimistic); err == nil || connect.CodeOf(err) == connect.CodeUnavailable {
@@ -301,7 +296,7 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 	savedShares, err := p.listSavedShares()
 	if err != nil {
 		return err
-	} else if err := p.openSession(upload); err != nil {
+	} else if err := p.openSession(p.upload); err != nil {
 		return err
 	}
 	if p.skipsShare = slices.Contains(savedShares, p.session.GetUploadID()); p.skipsShare {

@@ -32,6 +32,7 @@ type removal struct {
 	// newestWrite is that of the published version of output. isSignaled is as in passesRemovalRules.
 	newestWrite time.Time
 	isSignaled  bool
+	entryCount  int // of its last survey
 }
 
 // keepHandler is told of each removal that fails, and of the entry that has caused that.
@@ -90,9 +91,8 @@ func (e *Engine) removeArgumentRemainders(ctx context.Context, localPaths []stri
 	for index, remainders := range localsource.ListRemainders(localPaths) {
 		areAllRemoved = areAllRemoved && len(remainders) > 0
 		for _, remainder := range remainders {
-			p := &pipeline{put: &put{remainders: []string{""}}, operation: e.newOperation(ctx, options)}
-			if err := p.removeTree(e, remainder, destination, localsource.GetOwnName(localPaths[index])); err != nil {
-				p.reportKeptRemainder(remainder, err)
+			if err := e.removeTree(ctx, remainder, destination, localsource.GetOwnName(localPaths[index]), options); err != nil {
+				(&reporter{options: options}).reportKeptRemainder(remainder, err)
 			}
 			_, err := os.Lstat(remainder)
 			areAllRemoved = areAllRemoved && localsource.IsAbsent(err)
@@ -102,22 +102,23 @@ func (e *Engine) removeArgumentRemainders(ctx context.Context, localPaths []stri
 }
 
 // removeTree removes the directory at localPath if the destination of a source with ownName has all of it.
-func (p *pipeline) removeTree(e *Engine, localPath string, destination Destination, ownName string) error {
-	defer p.cancel(nil)
-	root, err := e.resolveRoot(p.ctx, destination, ownName, true, p.options)
-	if p.root, p.leavesRootOpen = root.Path, true; err != nil {
-		return err
-	} else if p.tree, err = localsource.OpenTree([]string{localPath}, p.options.Include, p.options.Exclude); err != nil {
-		return err
-	} else if err := p.openSession(session.Options{}); err != nil {
+func (e *Engine) removeTree(ctx context.Context, localPath string, destination Destination, ownName string, options Options) error {
+	root, err := e.resolveRoot(ctx, destination, ownName, true, options)
+	if err != nil {
 		return err
 	}
-	_, err = p.run(p.removeRemainders)
+	tree, err := localsource.OpenTree([]string{localPath}, options.Include, options.Exclude)
+	if err != nil {
+		return err
+	}
+	p := &pipeline{put: &put{tree: tree, remainders: []string{""}}, operation: e.newOperation(ctx, options)}
+	p.leavesRootOpen = true
+	_, err = p.runOnce(root, session.Options{}, p.removeRemainders)
 	return err
 }
 
-func (p *pipeline) reportKeptRemainder(localPath string, err error) {
-	p.sendNotice(fmt.Sprintf("kept %s, which an interrupted removal has left: %v", localPath, err))
+func (r *reporter) reportKeptRemainder(localPath string, err error) {
+	r.sendNotice(fmt.Sprintf("kept %s, which an interrupted removal has left: %v", localPath, err))
 }
 
 // removeSources relies on nothing that an earlier stage has found. It reads each entry's status and bytes again,
@@ -131,8 +132,8 @@ func (p *pipeline) removeSources(removals []removal, onKept keepHandler) error {
 	defer running.Wait()
 	compared := make(chan struct{})
 	defer close(compared)
-	surveyed := make(chan surveyedRemoval, len(removals))
-	var current surveyedRemoval
+	surveyed := make(chan removal, len(removals))
+	var current removal
 	var tasks []task
 	for t, err := range p.compareTasks(p.listRemovalTasks(removals, p.watch != nil && end >= runSucceeded, surveyed, onKept), rereadReplicas) {
 		if err != nil {
@@ -143,7 +144,7 @@ func (p *pipeline) removeSources(removals []removal, onKept keepHandler) error {
 		if tasks = append(tasks, t); len(tasks) < current.entryCount {
 			continue
 		}
-		r, whole := current.removal, tasks
+		r, whole := current, tasks
 		running.Go(func() {
 			// The removal of a hard link changes the ctime, which would fail the comparison of another link.
 			if slices.ContainsFunc(whole, func(t task) bool { return !t.IsDir() && t.IsHardLinked() }) {
@@ -158,14 +159,9 @@ func (p *pipeline) removeSources(removals []removal, onKept keepHandler) error {
 	return nil
 }
 
-type surveyedRemoval struct {
-	removal
-	entryCount int
-}
-
 // listRemovalTasks yields the current entries of each removal that may go, after it has sent that to surveyed. The
 // compare stage hashes them.
-func (p *pipeline) listRemovalTasks(removals []removal, hasRunSucceeded bool, surveyed chan<- surveyedRemoval,
+func (p *pipeline) listRemovalTasks(removals []removal, hasRunSucceeded bool, surveyed chan<- removal,
 	onKept keepHandler) iter.Seq[task] {
 	return func(yield func(task) bool) {
 		for _, r := range removals {
@@ -176,7 +172,8 @@ func (p *pipeline) listRemovalTasks(removals []removal, hasRunSucceeded bool, su
 			if len(tasks) == 0 || slices.ContainsFunc(tasks, mustStay) {
 				continue
 			}
-			surveyed <- surveyedRemoval{r, len(tasks)}
+			r.entryCount = len(tasks)
+			surveyed <- r
 			for _, t := range tasks {
 				if !t.IsDir() {
 					p.removals.candidatePaths.Store(t.RelativePath, nil)

@@ -80,17 +80,11 @@ func mapPages[Item, Result any](ctx context.Context, items iter.Seq[Item], getSi
 				if slots.Acquire(pageCtx, weight) != nil {
 					return
 				}
-				var results []Result
-				done := make(chan error, 1)
-				running.Go(func() {
-					var err error
-					results, err = processPage(pageCtx, page)
-					done <- err
-				})
+				getResults := sync.OnceValues(func() ([]Result, error) { return processPage(pageCtx, page) })
+				running.Go(func() { _, _ = getResults() })
 				pages <- func() ([]Result, error) {
-					err := <-done
-					slots.Release(weight)
-					return results, err
+					defer slots.Release(weight)
+					return getResults()
 				}
 			}
 		})
