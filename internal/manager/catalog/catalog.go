@@ -126,7 +126,7 @@ func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
 	for ; view.IsMigrating; view = c.store.OpenView() {
 		view.Close()
 		select {
-		case <-view.Superseded():
+		case <-view.Outdated():
 		case <-ctx.Done():
 			return nil, core.WrapUnavailable(fmt.Errorf("migrating to format %d: %w", core.FormatVersion, ctx.Err()))
 		}

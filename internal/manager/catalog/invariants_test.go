@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"path"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -141,7 +142,7 @@ func checkNamespace(t testing.TB, view *catalog.View) (counters catalog.Counters
 
 func checkContents(t testing.TB, view *catalog.View, fileCount int64) (allExtents []catalog.Extent) {
 	contents, referenceCount := collectAll(t, view.ScanContents(0)), int(fileCount)
-	for _, upload := range collectAll(t, view.ScanUploads()) {
+	for _, upload := range slices.Collect(view.ScanUploads()) {
 		referenceCount += len(collectAll(t, view.ScanPending(upload.ID, "")))
 	}
 	hiddenEntries, err := view.ListHiddenEntries()
@@ -190,8 +191,7 @@ func checkContents(t testing.TB, view *catalog.View, fileCount int64) (allExtent
 		require.NoError(t, err)
 		require.Equal(t, expected, usage-view.GetCatalogUsage(owner))
 	}
-	pool, err := view.ReadPoolWithTrash(nil)
-	require.NoError(t, err)
+	pool := view.ReadPoolWithTrash(nil)
 	require.Equal(t, admission.SumDemands(demand), pool.Stored)
 	return allExtents
 }

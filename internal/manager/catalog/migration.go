@@ -38,10 +38,7 @@ func (t *transaction) beginMigration() error {
 	// The accounts are built anew: here for the pending files, and in later steps for the others.
 	t.DeleteRange(rowstore.WithPrefix(core.NewKey(core.TableUsage)))
 	t.Ledger = accounting.Ledger{}
-	for upload, err := range t.ScanUploads() {
-		if err != nil {
-			return err
-		}
+	for upload := range t.ScanUploads() {
 		for content, err := range t.ScanPending(upload.ID, "") {
 			if err != nil {
 				return err
@@ -141,11 +138,8 @@ func (s *Store) finishMigration(ctx context.Context) error {
 // unfinished, and keeps the directories that users have shared open to them.
 func (t *transaction) beginFormat2() error {
 	t.CommandFormat = 2
-	for upload, err := range t.ScanUploads() {
-		if err == nil {
-			err = t.adoptFormat1Upload(upload)
-		}
-		if err != nil {
+	for upload := range t.ScanUploads() {
+		if err := t.adoptFormat1Upload(upload); err != nil {
 			return err
 		}
 	}
@@ -191,4 +185,19 @@ func (t *transaction) adoptFormat1Upload(upload pending.Upload) error {
 	}
 	t.WriteUpload(upload)
 	return err
+}
+
+// beginFormat3 runs before the first command of format 3, so at the same revision on every manager.
+// It converts the rows whose meaning has changed. From here on, a release that reads only format 2 refuses the catalog.
+func (t *transaction) beginFormat3() error {
+	t.Format, t.CommandFormat = 3, 3
+	return t.PropagateChanges()
+}
+
+// beginFormat5 runs before the first command of format 5, so at the same revision on every manager.
+// From here on, a release that reads only format 4 refuses the catalog.
+func (t *transaction) beginFormat5() error {
+	t.Format, t.CommandFormat, t.FirstFormat5Revision = 5, 5, t.Revision()
+	t.LastGuarded = 0 // no directory has a protection hash yet
+	return cmp.Or(t.BackfillGroups(), t.PropagateChanges())
 }

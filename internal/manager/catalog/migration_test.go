@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -73,7 +74,7 @@ func describeCatalog(t *testing.T, view *catalog.View) (lines []string) {
 		}
 		lines = append(lines, line)
 	}
-	for _, upload := range collectAll(t, view.ScanUploads()) {
+	for _, upload := range slices.Collect(view.ScanUploads()) {
 		lines = append(lines, fmt.Sprintf("%+v", upload))
 	}
 	return append(lines, fmt.Sprint(view.Revision(), view.Counters(), collectAll(t, view.ScanGarbage())))

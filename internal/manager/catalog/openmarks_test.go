@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,6 @@ func TestRemovalOfManyInterruptedUploadsStaysWithinTheWorkLimit(t *testing.T) {
 	s.interruptUploads(100)
 	catalog.SetWorkLimits(t, 36_000, math.MaxInt)
 	require.NoError(t, s.removeTree("/runs"))
-	require.Len(t, collectAll(t, s.GetView().ScanUploads()), 1, "only the upload of startSession is left")
+	require.Len(t, slices.Collect(s.GetView().ScanUploads()), 1, "only the upload of startSession is left")
 	checkInvariants(t, s.GetView())
 }

@@ -2,14 +2,23 @@ package catalog
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -65,4 +74,61 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.Errorf(format, args...)
 	panic(fmt.Sprintf(format, args...))
+}
+
+const (
+	minCompactionInterval = 5 * time.Second
+	// compactionPauseFactor is the pause after a compaction, as a multiple of its duration.
+	compactionPauseFactor = 10
+)
+
+// RunCompaction frees the disk space of deleted rows while isDiskFilled returns true, until ctx
+// ends. Pebble does that only as further writes arrive, and a filled disk has those refused.
+func (s *Store) RunCompaction(ctx context.Context, isDiskFilled func() bool) {
+	for pause := time.Duration(0); wait.Sleep(ctx, max(minCompactionInterval, pause)) == nil; {
+		startTime := time.Now()
+		if isDiskFilled() && !s.config.ReadOnly {
+			if err := s.db.Compact(ctx, []byte{0}, []byte{0xff}, true); err != nil && ctx.Err() == nil {
+				slog.Warn("compacting the catalog failed", "error", err)
+			}
+		}
+		pause = compactionPauseFactor * time.Since(startTime)
+	}
+}
+
+// VerifyTableFiles checks the checksums of Pebble's table files on the disk, whose damage a scan
+// of the rows misses while they are cached. It reports damage to OnCorruption.
+func (s *Store) VerifyTableFiles(ctx context.Context) error {
+	levels, err := s.db.SSTables()
+	if err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		path := s.config.FileSystem.PathJoin(s.config.Directory, table.BackingSSTNum.String()+".sst")
+		if cached, err := os.Open(path); err == nil {
+			platform.DropCache(cached, 0, 0)
+			cached.Close()
+		}
+		err := cmp.Or(ctx.Err(), s.verifyTableFile(ctx, path))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a compaction may have deleted it
+			return s.reportDamage(fmt.Errorf("verify %s: %w", path, err))
+		}
+	}
+	return nil
+}
+
+func (s *Store) verifyTableFile(ctx context.Context, path string) error {
+	file, err := s.config.FileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return cmp.Or(err, file.Close())
+	}
+	table, err := sstable.NewReader(ctx, readable, s.options.MakeReaderOptions())
+	if err != nil {
+		return cmp.Or(err, readable.Close())
+	}
+	return cmp.Or(table.ValidateBlockChecksums(), table.Close())
 }

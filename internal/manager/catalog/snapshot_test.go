@@ -31,7 +31,7 @@ func TestRestoreReplacesTheStateButNotOpenViews(t *testing.T) {
 	require.Equal(t, snapshot, encodeSnapshot(t, s.Store))
 	_, known := s.GetView().ListChanges(1)
 	require.False(t, known)
-	<-before.Superseded()
+	<-before.Outdated()
 	require.Equal(t, "/old", listEntries(t, before)[0].Path)
 	checkInvariants(t, before)
 }

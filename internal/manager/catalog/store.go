@@ -177,7 +177,7 @@ func (s *Store) publishView() {
 	}
 	view := &View{
 		reader:    s.state.withRows(s.db.NewSnapshot()),
-		changeLog: s.changeLog, verification: s.verification, superseded: make(chan struct{}),
+		changeLog: s.changeLog, verification: s.verification, outdated: make(chan struct{}),
 	}
 	view.references.Store(1)
 	s.mutex.Lock()
@@ -185,7 +185,7 @@ func (s *Store) publishView() {
 	s.latest = view
 	s.mutex.Unlock()
 	if previous != nil {
-		close(previous.superseded)
+		close(previous.outdated)
 		previous.Close()
 	}
 }

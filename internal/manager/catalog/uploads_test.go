@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,7 +75,7 @@ func TestSilentUploadIsInterruptedAndThenDropped(t *testing.T) {
 	s.closeUpload(false)
 	s = s.resumeUpload(false)
 	isInterrupted := func() bool {
-		uploads := collectAll(t, s.GetView().ScanUploads())
+		uploads := slices.Collect(s.GetView().ScanUploads())
 		require.Len(t, uploads, 1)
 		return uploads[0].Interrupted
 	}
@@ -86,7 +87,7 @@ func TestSilentUploadIsInterruptedAndThenDropped(t *testing.T) {
 	require.True(t, isInterrupted())
 
 	s.AdvanceTime(time.Second)
-	require.Empty(t, collectAll(t, s.GetView().ScanUploads()))
+	require.Empty(t, slices.Collect(s.GetView().ScanUploads()))
 	collectAllGarbage(t, s.Fixture)
 	require.Zero(t, s.GetView().Counters())
 }
@@ -100,7 +101,7 @@ func TestSilentStreamKeepsItsExtentsForAWeekOrUntilItIsReplaced(t *testing.T) {
 		return stream
 	}
 	listOpenRoots := func() (roots []string) {
-		for _, upload := range collectAll(t, s.GetView().ScanUploads()) {
+		for _, upload := range slices.Collect(s.GetView().ScanUploads()) {
 			require.Len(t, collectAll(t, s.GetView().ScanPending(upload.ID, "")), 1)
 			roots = append(roots, upload.Root)
 		}
@@ -132,7 +133,7 @@ func TestStreamThatIsRepeatedRightAfterItsKillIsDropped(t *testing.T) {
 			repeat.closeUpload(false)
 		}
 		s.AdvanceTime(time.Minute)
-		require.Empty(t, collectAll(t, s.GetView().ScanUploads()))
+		require.Empty(t, slices.Collect(s.GetView().ScanUploads()))
 		require.Equal(t, isSaved, len(s.listUnfinished()) == 0)
 	}
 }
@@ -149,7 +150,7 @@ func TestRepeatedCopyDropsTheUploadOfAKilledOne(t *testing.T) {
 		repeat.mustSaveFile(catalogtest.NewFile("/run/repeated", 1))
 		repeat.completeUpload()
 		s.AdvanceTime(30*time.Second - delay)
-		uploads := collectAll(t, s.GetView().ScanUploads())
+		uploads := slices.Collect(s.GetView().ScanUploads())
 		require.Len(t, uploads, 1)
 		require.Equal(t, "/run/other", uploads[0].Root)
 	}
@@ -195,10 +196,10 @@ func TestInterruptedUploadWithoutSourceKeepsNoExtents(t *testing.T) {
 	s := startSession(t)
 	s.saveFile(newRegistration("/file", catalogtest.NewExtent(0, 1, 2, 3)))
 	s.closeUpload(true)
-	require.True(t, collectAll(t, s.GetView().ScanUploads())[0].Interrupted)
+	require.True(t, slices.Collect(s.GetView().ScanUploads())[0].Interrupted)
 	collectAllGarbage(t, s.Fixture)
 	require.Zero(t, s.GetView().Counters())
 
 	s.AdvanceTime(time.Hour)
-	require.Empty(t, collectAll(t, s.GetView().ScanUploads()))
+	require.Empty(t, slices.Collect(s.GetView().ScanUploads()))
 }

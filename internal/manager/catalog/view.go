@@ -18,13 +18,13 @@ type View struct {
 	*reader
 	changeLog    changelog.Log
 	verification *verification
-	superseded   chan struct{}
+	outdated     chan struct{}
 	references   atomic.Int64
 }
 
-// Superseded returns a channel that is closed once a newer view exists. It
+// Outdated returns a channel that is closed once a newer view exists. It
 // remains usable after Close.
-func (v *View) Superseded() <-chan struct{} { return v.superseded }
+func (v *View) Outdated() <-chan struct{} { return v.outdated }
 
 // Close releases the view. Call it exactly once for each time the view was opened.
 func (v *View) Close() {

@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -115,7 +116,7 @@ func TestExpiryOfManyPendingFilesTakesSeveralTicks(t *testing.T) {
 	}
 	catalog.SetWorkLimits(t, 1000, math.MaxInt)
 	tickCount := 0
-	for ; len(collectAll(t, s.GetView().ScanUploads())) > 0; tickCount++ {
+	for ; len(slices.Collect(s.GetView().ScanUploads())) > 0; tickCount++ {
 		require.Less(t, tickCount, 100)
 		s.AdvanceTime(24 * time.Hour)
 		_, err := s.GetView().RequireUpload(s.token, "alice")

@@ -33,16 +33,8 @@ type GuardedTotals map[string]Totals
 
 // Add adds totals if sign is 1, or subtracts them if sign is -1.
 func (g *GuardedTotals) Add(guards string, totals Totals, sign int64) {
-	if guards == "" || totals == (Totals{}) {
-		return
-	}
-	if *g == nil {
-		*g = GuardedTotals{}
-	}
-	if sum := (*g)[guards].Add(totals, sign); sum == (Totals{}) {
-		delete(*g, guards)
-	} else {
-		(*g)[guards] = sum
+	if guards != "" {
+		setNonzero(g, guards, (*g)[guards].Add(totals, sign))
 	}
 }
 

@@ -64,3 +64,13 @@ func (t *Transaction) SpillMarkCounts(id core.DirectoryID) error {
 	directory.Summary.Marks, directory.hasSpilledMarks = nil, true
 	return err
 }
+
+// ReadWholeDirectory returns the results of ReadDirectory and ReadWholeSummary.
+func (t *Transaction) ReadWholeDirectory(id core.DirectoryID) (*Directory, Summary, error) {
+	directory, err := t.ReadDirectory(id)
+	if err != nil {
+		return nil, Summary{}, err
+	}
+	whole, err := t.ReadWholeSummary(id, directory)
+	return directory, whole, err
+}

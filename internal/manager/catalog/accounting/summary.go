@@ -42,36 +42,17 @@ type Summary struct {
 
 // AddShare adds change to the share of user if sign is 1, or subtracts it if sign is -1.
 func (s *Summary) AddShare(user string, change UserShare, sign int64) {
-	if s.Users == nil {
-		s.Users = map[string]UserShare{}
-	}
-	share := s.Users[user]
-	share.Totals = share.Totals.Add(change.Totals, sign)
-	share.Account = share.Account.Add(Account{sign * change.Account.DataBytes, sign * change.Account.CatalogBytes})
-	s.Users[user] = share
-	if share == (UserShare{}) {
-		delete(s.Users, user)
-	}
+	share, charged := s.Users[user], Account{sign * change.Account.DataBytes, sign * change.Account.CatalogBytes}
+	setNonzero(&s.Users, user, UserShare{share.Totals.Add(change.Totals, sign), share.Account.Add(charged)})
 }
 
 // AddMarks adds count, which may be negative, to the directories that upload has marked.
 func (s *Summary) AddMarks(upload core.UploadID, count int64) {
-	if s.Marks == nil {
-		s.Marks = map[core.UploadID]int64{}
-	}
-	s.Marks[upload] += count
-	if s.Marks[upload] == 0 {
-		delete(s.Marks, upload)
-	}
+	setNonzero(&s.Marks, upload, s.Marks[upload]+count)
 }
 
 func (s *Summary) addRulePins(ruleID uint64, pinned Totals, sign int64) {
-	if s.RulePins == nil {
-		s.RulePins = map[uint64]Totals{}
-	}
-	if s.RulePins[ruleID] = s.RulePins[ruleID].Add(pinned, sign); s.RulePins[ruleID] == (Totals{}) {
-		delete(s.RulePins, ruleID)
-	}
+	setNonzero(&s.RulePins, ruleID, s.RulePins[ruleID].Add(pinned, sign))
 }
 
 // Add adds other if sign is 1, or subtracts it if sign is -1.
@@ -151,4 +132,15 @@ func decodeSummary(message *pb.Summary) Summary {
 		decoded.AddMarks(core.UploadID(marks.GetUploadId()), marks.GetCount())
 	}
 	return decoded
+}
+
+// setNonzero sets a value of a map, which may be nil, and which has no zero values.
+func setNonzero[M ~map[K]V, K, V comparable](values *M, key K, value V) {
+	if value == *new(V) {
+		delete(*values, key)
+	} else if *values == nil {
+		*values = M{key: value}
+	} else {
+		(*values)[key] = value
+	}
 }

@@ -174,6 +174,3 @@ type TrashID uint64
 
 // GetName returns the name of the item's entry in its hidden directory.
 func (id TrashID) GetName() string { return fmt.Sprintf("%016x", uint64(id)) }
-
-// DecodeNothing is the decoder of a lookup that only tests whether a row exists.
-func DecodeNothing(_, _ []byte) (struct{}, error) { return struct{}{}, nil }

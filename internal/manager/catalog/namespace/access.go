@@ -82,7 +82,11 @@ type Access struct {
 
 // NewAccess returns the access of a caller. A nil caller is the manager itself, which has every right.
 func (r *Reader) NewAccess(caller *pb.Caller) *Access {
-	return &Access{Reader: r, User: caller.GetName(), IsAdmin: caller == nil || caller.GetAdmin(), Directories: map[string]Entry{}}
+	return &Access{
+		Reader: r, User: caller.GetName(), IsAdmin: caller == nil || caller.GetAdmin(),
+		Directories: map[string]Entry{}, FormerDirectories: map[string][]Entry{}, NarrowerGroups: map[[2]string]string{},
+		listableTotals: map[core.DirectoryID]accounting.Totals{}, unconfirmedOwners: map[string]bool{},
+	}
 }
 
 // Permits is the one rule for who may see or change an entry, be it live, pending or in the trash.
@@ -219,9 +223,8 @@ func (a *Access) GetAccessOf(user string) (*Access, error) {
 	if user == a.User {
 		return a, nil
 	}
-	principal, _, err := a.Reader.GetPrincipal(user)
-	access := a.Reader.NewAccess(&pb.Caller{Name: user, Admin: principal.GetRole() == string(identity.RoleAdmin)})
-	access.groups, access.hasGroups, access.ignoresRestore = principal.GetGroups(), true, true
+	access, err := a.Reader.NewUserAccess(user)
+	access.ignoresRestore = true
 	return access, err
 }
 
@@ -270,4 +273,12 @@ func (t *Transaction) CheckDestinationGroup(root string, byteCount int64) error 
 		return core.IgnoreRefusal(err)
 	}
 	return t.CheckGroupQuota(destination.Group, nil, byteCount)
+}
+
+// NewUserAccess returns the access of a user with the role and the groups that the catalog lists.
+func (r *Reader) NewUserAccess(user string) (*Access, error) {
+	principal, _, err := r.GetPrincipal(user)
+	access := r.NewAccess(&pb.Caller{Name: user, Admin: principal.GetRole() == string(identity.RoleAdmin)})
+	access.groups, access.hasGroups = principal.GetGroups(), true
+	return access, err
 }

@@ -137,9 +137,6 @@ func (a *Access) sumReferencedTotals(id core.DirectoryID) (accounting.Totals, er
 	if err != nil {
 		return accounting.Totals{}, err
 	}
-	if a.listableTotals == nil {
-		a.listableTotals = map[core.DirectoryID]accounting.Totals{}
-	}
 	a.listableTotals[id] = listable
 	return listable, a.GroupsErr
 }

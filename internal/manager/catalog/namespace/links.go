@@ -96,11 +96,7 @@ func (t *Transaction) RelinkEntry(entry, parent Entry, name string) (Entry, erro
 	isEmpty := true
 	switch {
 	case entry.IsDirectory():
-		directory, err := t.ReadDirectory(entry.Directory)
-		if err != nil {
-			return Entry{}, err
-		}
-		whole, err := t.ReadWholeSummary(entry.Directory, directory)
+		directory, whole, err := t.ReadWholeDirectory(entry.Directory)
 		if err == nil {
 			whole.RulePins, err = t.ListRuleCounts(entry.Directory)
 		}
@@ -181,11 +177,7 @@ func (t *Transaction) RecordRemoval(entry Entry, destination string) error {
 	removal := &changelog.Removal{Destination: destination, Version: entry.LinkRevision, IsDirectory: entry.IsDirectory()}
 	removal.OutputPath = entry.GetOutputPath()
 	if entry.IsDirectory() {
-		directory, err := t.ReadDirectory(entry.Directory)
-		if err != nil {
-			return err
-		}
-		whole, err := t.ReadWholeSummary(entry.Directory, directory)
+		directory, whole, err := t.ReadWholeDirectory(entry.Directory)
 		if err != nil {
 			return err
 		}

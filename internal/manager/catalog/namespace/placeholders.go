@@ -10,8 +10,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/accounting"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/pending"
-	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
-	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -106,8 +104,7 @@ func (r *Reader) mayReplace(user string, entry Entry) (bool, error) {
 	if entry.isUnsaved() || user == entry.Owner {
 		return true, nil
 	}
-	principal, _, err := r.GetPrincipal(user)
-	access := r.NewAccess(&pb.Caller{Name: user, Admin: principal.GetRole() == string(identity.RoleAdmin)})
+	access, err := r.NewUserAccess(user)
 	if entry.IsFile() {
 		return access.MayWrite(entry), err
 	}
@@ -173,7 +170,7 @@ func (u *unsavedEntries) yieldBefore(sortName string, yield func(Entry, error) b
 		} else if u.names = u.names[1:]; name == sortName {
 			continue
 		}
-		_, isDirectory, err := rowstore.Get(&u.reader.Rows, EncodeEntryKey(u.directory.Directory, name+"/"), rowstore.DecodeKeySuffix)
+		isDirectory, err := u.reader.Rows.HasRow(EncodeEntryKey(u.directory.Directory, name+"/"))
 		isListed := !isDirectory || name == exnode.UnfinishedMarkerName
 		if err != nil || isListed && !yield(newUnsavedEntry(u.directory, name), nil) {
 			return false, err

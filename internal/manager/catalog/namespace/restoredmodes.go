@@ -56,7 +56,7 @@ func (t *Transaction) ConfirmModes(request *pb.ConfirmModesRequest) error {
 		return nil
 	}
 	t.RecordChange(changelog.Change{Kind: changelog.TreeExposed, Path: core.RootPath})
-	_, hasRow, err := rowstore.GetFirst(&t.Rows, keys, core.DecodeNothing)
+	_, hasRow, err := rowstore.GetFirst(&t.Rows, keys, rowstore.DecodeKeySuffix)
 	t.AwaitsModeConfirmation = hasRow
 	return err
 }
@@ -68,10 +68,7 @@ func (a *Access) IsUnconfirmed(owner string) bool {
 	}
 	isUnconfirmed, isCached := a.unconfirmedOwners[owner]
 	if !isCached {
-		_, found, err := rowstore.Get(&a.Reader.Rows, encodeUnconfirmedKey(owner), core.DecodeNothing)
-		if a.unconfirmedOwners == nil {
-			a.unconfirmedOwners = map[string]bool{}
-		}
+		found, err := a.Reader.Rows.HasRow(encodeUnconfirmedKey(owner))
 		isUnconfirmed, a.unconfirmedOwners[owner], a.GroupsErr = found, found, cmp.Or(a.GroupsErr, err)
 	}
 	return isUnconfirmed

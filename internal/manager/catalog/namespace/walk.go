@@ -16,7 +16,7 @@ import (
 type Walk struct {
 	// Start is a sort key, which need not exist. The walk yields no smaller one.
 	Start string
-	// Descend reports whether to visit the children of a directory, including the root of the walk.
+	// Descend, if set, reports whether to visit the children of a directory, including the root of the walk.
 	Descend func(directory Entry) (bool, error)
 	// Seek, if set, skips entries without reading them. It returns the least sort key that is not
 	// below the given one and that may be of interest, or false if there is none.
@@ -24,6 +24,13 @@ type Walk struct {
 	// IncludesUnsaved adds a regular file without content for the unfinished marker of each marked
 	// directory, and for each name that an upload has declared there and that has no entry.
 	IncludesUnsaved bool
+}
+
+func (w Walk) shouldDescend(directory Entry) (bool, error) {
+	if w.Descend == nil {
+		return true, nil
+	}
+	return w.Descend(directory)
 }
 
 // ScanDescendants iterates over the entries below root in order of sort key, without any permission check.
@@ -57,7 +64,7 @@ func (w treeWalker) visitDirectory(directory Entry) (bool, error) {
 	if !directory.IsDirectory() || w.Start > prefix && !strings.HasPrefix(w.Start, prefix) {
 		return true, nil
 	}
-	if shouldDescend, err := w.Descend(directory); !shouldDescend || err != nil {
+	if shouldDescend, err := w.shouldDescend(directory); !shouldDescend || err != nil {
 		return err == nil, err
 	}
 	unsaved, err := w.openUnsavedEntries(directory)
@@ -173,12 +180,10 @@ func (a *Access) ScanReadableFiles(root Entry, firstPath string, hasSkipped *boo
 
 // ScanSelectedFiles is ScanFiles for the files and directories that isSelected accepts. walk.Descend, if set, can skip more.
 func (r *Reader) ScanSelectedFiles(root Entry, walk Walk, isSelected func(Entry) (bool, error)) core.Scan[File] {
-	mayDescend := walk.Descend
+	mayDescend := walk.shouldDescend
 	walk.Descend = func(directory Entry) (bool, error) {
-		if mayDescend != nil {
-			if shouldDescend, err := mayDescend(directory); !shouldDescend || err != nil {
-				return false, err
-			}
+		if shouldDescend, err := mayDescend(directory); !shouldDescend || err != nil {
+			return false, err
 		}
 		return isSelected(directory)
 	}

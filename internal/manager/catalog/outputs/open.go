@@ -84,12 +84,10 @@ func (t *Transaction) findResumableUpload(upload pending.Upload, run *pb.RunRequ
 	if !upload.IsResumable() {
 		return pending.Upload{}, false, nil
 	}
-	for other, err := range t.ScanUploadsWithin(upload.Root) {
-		isResumed := err == nil && other.Owner == upload.Owner && other.Root == upload.Root && bytes.Equal(other.Source, upload.Source)
-		if isResumed {
-			isResumed, err = t.mayResume(run, other)
-		}
-		if isResumed || err != nil {
+	for other := range t.ScanUploadsWithin(upload.Root) {
+		if other.Owner != upload.Owner || other.Root != upload.Root || !bytes.Equal(other.Source, upload.Source) {
+			continue
+		} else if isResumed, err := t.mayResume(run, other); isResumed || err != nil {
 			return other, isResumed, err
 		}
 	}
@@ -99,17 +97,14 @@ func (t *Transaction) findResumableUpload(upload pending.Upload, run *pb.RunRequ
 // abandonEarlierStreams returns the space of the earlier attempts that upload replaces: that of an interrupted
 // one at once, and that of an active one if its client, which may have just been killed, stays silent.
 func (t *Transaction) abandonEarlierStreams(upload pending.Upload) error {
-	for other, err := range t.ScanUploadsWithin(upload.Root) {
+	for other := range t.ScanUploadsWithin(upload.Root) {
 		isReplaced := upload.IsFile() && other.IsStream() || upload.IsUnmarkedFile() && other.IsUnmarkedFile()
-		if err == nil && isReplaced && other.Owner == upload.Owner && other.Root == upload.Root {
-			other.IsRepeated = true
-			if other.Interrupted {
-				err = t.AbortUpload(other)
-			} else {
-				t.WriteUpload(other)
-			}
+		if !isReplaced || other.Owner != upload.Owner || other.Root != upload.Root {
+			continue
 		}
-		if err != nil {
+		if other.IsRepeated = true; !other.Interrupted {
+			t.WriteUpload(other)
+		} else if err := t.AbortUpload(other); err != nil {
 			return err
 		}
 	}

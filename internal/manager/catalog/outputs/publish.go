@@ -64,9 +64,7 @@ func (w *OutputWriter) SealOutput(path string, seal *pb.Seal) (result *pb.SealRe
 		return nil, err
 	}
 	if w.runState == pb.RunState_RUN_STATE_UNSPECIFIED {
-		if w.runState, err = w.getRunState(w.Run); err != nil {
-			return nil, err
-		}
+		w.runState = w.getRunState(w.Run)
 	}
 	if w.runState == pb.RunState_RUN_STATE_WAITING || w.runState == pb.RunState_RUN_STATE_CONTESTED {
 		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_BLOCKED, RunState: w.runState}, nil
@@ -195,7 +193,7 @@ func (t *Transaction) compareVersions(staged, replaced namespace.Entry, stagedSi
 	}
 	isSmaller := stagedTree.CountEntries() < replacedTree.CountEntries() && stagedTree.Bytes <= replacedTree.Bytes
 	isSubset = t.Saving.Upload.Run.GetIsWatch() && replacedTree.Directory.IsPublishedOutput && isSmaller && !progress.GetHasDifference()
-	walk := namespace.Walk{Start: staged.SortKey() + string(progress.GetNextComparedKey()), Descend: func(namespace.Entry) (bool, error) { return true, nil }}
+	walk := namespace.Walk{Start: staged.SortKey() + string(progress.GetNextComparedKey())}
 	for entry, err := range t.ScanDescendants(staged, walk) {
 		if err != nil || !isSubset && replacedTree.Directory.Version <= stagedSince {
 			return false, err
@@ -284,7 +282,7 @@ func (t *Transaction) mayHaveLostSource(root namespace.Entry) (bool, error) {
 		return false, err
 	}
 	entryCount := 0
-	for entry, err := range t.ScanDescendants(root, namespace.Walk{Descend: func(namespace.Entry) (bool, error) { return true, nil }}) {
+	for entry, err := range t.ScanDescendants(root, namespace.Walk{}) {
 		if entryCount++; err != nil || entryCount > maxOnlyCopySearchEntries || t.MayBeOnlyCopy(&entry) {
 			t.StepEntryCount += entryCount / extentsPerStepEntry
 			return true, err
@@ -300,11 +298,7 @@ func (t *Transaction) AbortUploadsWithMarksIn(replaced namespace.Entry) error {
 	if !replaced.IsDirectory() {
 		return nil
 	}
-	directory, err := t.ReadDirectory(replaced.Directory)
-	if err != nil {
-		return err
-	}
-	whole, err := t.ReadWholeSummary(replaced.Directory, directory)
+	_, whole, err := t.ReadWholeDirectory(replaced.Directory)
 	if len(whole.Marks) > 0 {
 		err = cmp.Or(err, t.ReviewMarks(replaced.Parent))
 	}

@@ -32,13 +32,12 @@ type runCloser struct {
 }
 
 // mayCloseAddedRun reports whether an upload without a run completes one that partial uploads have left open.
-func (r *Reader) mayCloseAddedRun(run UploadRun) (bool, error) {
+func (r *Reader) mayCloseAddedRun(run UploadRun) bool {
 	last := run.getLastAttempt()
 	if !run.upload.IsTree() || len(run.upload.Selection) > 0 || !run.record.GetIsOpen() || last != nil && countUnfinishedParts(last) > 0 {
-		return false, nil
+		return false
 	}
-	active, err := r.listRunUploads(run, func(other pending.Upload) bool { return !other.Interrupted })
-	return len(active) == 0, err
+	return len(r.listRunUploads(run, func(other pending.Upload) bool { return !other.Interrupted })) == 0
 }
 
 // getOpeningRunStatus returns the run of an OpenUploadResponse.
@@ -47,9 +46,7 @@ func (t *Transaction) getOpeningRunStatus(upload pending.Upload) (*pb.RunStatus,
 		return t.GetRunStatus(upload)
 	}
 	run, err := t.getUploadRun(upload)
-	if err != nil {
-		return nil, err
-	} else if mayClose, err := t.mayCloseAddedRun(run); !mayClose {
+	if err != nil || !t.mayCloseAddedRun(run) {
 		return nil, err
 	}
 	return &pb.RunStatus{State: pb.RunState_RUN_STATE_OPEN}, nil
@@ -90,15 +87,14 @@ func (t *Transaction) FinishRun(request *pb.FinishRunRequest) (*pb.FinishRunResp
 // recordSuccess reports whether the run is to close.
 func (t *Transaction) recordSuccess(run UploadRun) (bool, error) {
 	if run.upload.Run == nil {
-		return t.mayCloseAddedRun(run)
+		return t.mayCloseAddedRun(run), nil
 	} else if run.upload.Run.GetAttemptRevision() == 0 {
 		return false, core.Reject(connect.CodeInvalidArgument, "the upload of %q belongs to no attempt, so it cannot finish the run", run.upload.Root)
 	}
-	state, err := t.getRunState(run)
-	if state == pb.RunState_RUN_STATE_CLOSED && !run.HasSucceeded() {
+	if state := t.getRunState(run); state == pb.RunState_RUN_STATE_CLOSED && !run.HasSucceeded() {
 		return false, core.Reject(connect.CodeAborted, "the run %q has been closed without this attempt", run.upload.Root)
-	} else if state != pb.RunState_RUN_STATE_OPEN || err != nil {
-		return false, err
+	} else if state != pb.RunState_RUN_STATE_OPEN {
+		return false, nil
 	}
 	run.attempt.SucceededParts = partSet(run.attempt.GetSucceededParts()).with(run.upload.Run.GetPart())
 	t.writeRun(run)
@@ -107,23 +103,23 @@ func (t *Transaction) recordSuccess(run UploadRun) (bool, error) {
 
 func (c *runCloser) closeRun() error {
 	run := c.succeeded
-	others, err := c.listRunUploads(run, func(other pending.Upload) bool {
+	others := c.listRunUploads(run, func(other pending.Upload) bool {
 		return run.attempt == nil || other.Run.GetAttemptRevision() != run.attempt.GetRevision()
 	})
 	for _, other := range others {
-		if err = cmp.Or(err, c.ChargeStep(abortRowCount)); err == nil {
-			err = c.AbortUpload(other)
+		if err := c.ChargeStep(abortRowCount); err != nil {
+			return err
+		} else if err := c.AbortUpload(other); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return err
-	} else if err := c.publishSealedOutputs(); err != nil {
+	if err := c.publishSealedOutputs(); err != nil {
 		return err
 	} else if err := c.closeFormat4Watches(); err != nil {
 		return err
 	}
 	// A move can have brought in the marks of another run.
-	err = c.VisitRootMarks(run.root.Path, func(_ namespace.Entry, id pending.MarkID, record *pb.MarkRecord) error {
+	err := c.VisitRootMarks(run.root.Path, func(_ namespace.Entry, id pending.MarkID, record *pb.MarkRecord) error {
 		if record.GetRunId() == 0 || record.GetOwner() != run.upload.Owner {
 			return nil
 		} else if err := c.settleStagedOutputs(record.GetRunId(), run.root.Path); err != nil {

@@ -90,43 +90,41 @@ func countUnfinishedParts(attempt *pb.AttemptRecord) uint32 {
 func areRivals(partCount, otherPartCount uint32) bool { return partCount == 0 || otherPartCount == 0 }
 
 // listRunUploads returns the other uploads of the open run that match.
-func (r *Reader) listRunUploads(run UploadRun, matches func(pending.Upload) bool) (uploads []pending.Upload, _ error) {
-	for other, err := range r.ScanUploadsWithin(run.upload.Root) {
-		if err != nil {
-			return nil, err
-		} else if other.ID != run.upload.ID && other.Run.GetRunId() == run.record.GetId() && other.Run != nil && matches(other) {
+func (r *Reader) listRunUploads(run UploadRun, matches func(pending.Upload) bool) (uploads []pending.Upload) {
+	for other := range r.ScanUploadsWithin(run.upload.Root) {
+		if other.ID != run.upload.ID && other.Run.GetRunId() == run.record.GetId() && other.Run != nil && matches(other) {
 			uploads = append(uploads, other)
 		}
 	}
-	return uploads, nil
+	return uploads
 }
 
-func (r *Reader) getRunState(run UploadRun) (pb.RunState, error) {
+func (r *Reader) getRunState(run UploadRun) pb.RunState {
 	link := run.upload.Run
 	switch {
 	case link == nil:
-		return pb.RunState_RUN_STATE_UNSPECIFIED, nil
+		return pb.RunState_RUN_STATE_UNSPECIFIED
 	case !run.IsOpen():
-		return pb.RunState_RUN_STATE_CLOSED, nil
+		return pb.RunState_RUN_STATE_CLOSED
 	case link.GetAttemptRevision() == 0:
-		return pb.RunState_RUN_STATE_OPEN, nil
+		return pb.RunState_RUN_STATE_OPEN
 	case run.attempt == nil || run.attempt != run.getLastAttempt() || run.attempt.GetIsContested():
-		return pb.RunState_RUN_STATE_CONTESTED, nil
+		return pb.RunState_RUN_STATE_CONTESTED
 	}
 	rival := run.findAttempt(func(other *pb.AttemptRecord) bool {
 		return other != run.attempt && run.isCurrent(other) && areRivals(other.GetPartCount(), link.GetPartCount())
 	})
 	if rival == nil {
-		return pb.RunState_RUN_STATE_OPEN, nil
+		return pb.RunState_RUN_STATE_OPEN
 	}
-	rivals, err := r.listRunUploads(run, func(other pending.Upload) bool {
+	rivals := r.listRunUploads(run, func(other pending.Upload) bool {
 		isEarlier := other.Run.GetAttemptRevision() != 0 && other.Run.GetAttemptRevision() != link.GetAttemptRevision()
 		return isEarlier && !other.Interrupted && areRivals(other.Run.GetPartCount(), link.GetPartCount())
 	})
 	if len(rivals) > 0 {
-		return pb.RunState_RUN_STATE_WAITING, err
+		return pb.RunState_RUN_STATE_WAITING
 	}
-	return pb.RunState_RUN_STATE_OPEN, err
+	return pb.RunState_RUN_STATE_OPEN
 }
 
 // GetRunStatus returns nil for an upload without a run.
@@ -141,12 +139,11 @@ func (r *Reader) GetRunStatus(upload pending.Upload) (*pb.RunStatus, error) {
 	previous := run.findAttempt(func(other *pb.AttemptRecord) bool {
 		return run.isCurrent(other) && other.GetRevision() < upload.Run.GetAttemptRevision()
 	})
-	state, err := r.getRunState(run)
 	return &pb.RunStatus{
-		State: state, StartTimeUnixNanos: run.attempt.GetStartTimeUnixNanos(), HasSucceeded: run.HasSucceeded(),
+		State: r.getRunState(run), StartTimeUnixNanos: run.attempt.GetStartTimeUnixNanos(), HasSucceeded: run.HasSucceeded(),
 		UnfinishedPartCount: countUnfinishedParts(run.attempt), AttemptRevision: upload.Run.GetAttemptRevision(),
 		PreviousStartTimeUnixNanos: previous.GetStartTimeUnixNanos(),
-	}, err
+	}, nil
 }
 
 // DescribeAttempt returns the run of a [pb.UploadInfo].
@@ -278,7 +275,7 @@ func (r UploadRun) findAttemptWithID(id []byte) *pb.AttemptRecord {
 
 // beginAttempt appends an attempt to the run's record.
 // One without several parts takes over what its predecessor has staged, unless that may be live.
-func (t *Transaction) beginAttempt(run UploadRun, request *pb.RunRequest) (*pb.AttemptRecord, error) {
+func (t *Transaction) beginAttempt(run UploadRun, request *pb.RunRequest) (_ *pb.AttemptRecord, err error) {
 	previous, attempt := run.getLastAttempt(), &pb.AttemptRecord{
 		Id: request.GetAttemptId(), Revision: uint64(t.Revision()), StartTimeUnixNanos: request.GetStartTimeUnixNanos(),
 		PartCount: request.GetPartCount(), StagingVersion: uint64(t.Revision()), IsPartial: request.GetIsPartial(),
@@ -290,9 +287,9 @@ func (t *Transaction) beginAttempt(run UploadRun, request *pb.RunRequest) (*pb.A
 	if previous == nil || max(previous.GetPartCount(), attempt.GetPartCount()) > 1 {
 		return attempt, nil
 	}
-	uploads, err := t.listRunUploads(run, func(other pending.Upload) bool { return other.Run.GetAttemptRevision() == previous.GetRevision() })
-	if err != nil || slices.ContainsFunc(uploads, func(other pending.Upload) bool { return !other.Interrupted }) {
-		return attempt, err
+	uploads := t.listRunUploads(run, func(other pending.Upload) bool { return other.Run.GetAttemptRevision() == previous.GetRevision() })
+	if slices.ContainsFunc(uploads, func(other pending.Upload) bool { return !other.Interrupted }) {
+		return attempt, nil
 	}
 	attempt.StagingVersion, previous.StagingVersion = previous.GetStagingVersion(), attempt.GetStagingVersion()
 	for _, other := range uploads {
@@ -303,10 +300,10 @@ func (t *Transaction) beginAttempt(run UploadRun, request *pb.RunRequest) (*pb.A
 }
 
 // continueAttempt ends any other upload of the same part, so that only shards share a staging directory.
-func (t *Transaction) continueAttempt(run UploadRun, request *pb.RunRequest) error {
+func (t *Transaction) continueAttempt(run UploadRun, request *pb.RunRequest) (err error) {
 	run.attempt.StartTimeUnixNanos = min(run.attempt.GetStartTimeUnixNanos(), request.GetStartTimeUnixNanos())
 	run.contestLastAttempt()
-	uploads, err := t.listRunUploads(run, func(other pending.Upload) bool {
+	uploads := t.listRunUploads(run, func(other pending.Upload) bool {
 		return other.Run.GetAttemptRevision() == run.attempt.GetRevision() && other.Run.GetPart() == request.GetPart() && other.Shard == nil
 	})
 	for _, other := range uploads {

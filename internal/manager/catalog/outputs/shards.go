@@ -20,17 +20,14 @@ import (
 // its share. The last one compares the whole source with the destination, and only then ends the others.
 
 // joinShards sets the Shard of a new or resumed upload. previous is the one that it resumes, or the zero value.
-func (t *Transaction) joinShards(upload *pending.Upload, previous pending.Upload, request *pb.Shard) error {
+func (t *Transaction) joinShards(upload *pending.Upload, previous pending.Upload, request *pb.Shard) (err error) {
 	if request == nil {
 		return nil
 	} else if request.GetCount() > shard.MaxCount || request.GetIndex() >= request.GetCount() || !upload.IsResumable() {
 		return core.Reject(connect.CodeInvalidArgument, "invalid shard %d/%d: it needs a source, shards count from 0, and there can be at most %d",
 			request.GetIndex(), request.GetCount(), shard.MaxCount)
 	}
-	others, err := t.ListShardUploads(*upload, func(pending.Upload) bool { return true })
-	if err != nil {
-		return err
-	}
+	others := t.ListShardUploads(*upload, func(pending.Upload) bool { return true })
 	stagingVersion, isUpdate := previous.Shard.GetStagingVersion(), previous.Shard.GetIsUpdate()
 	if stagingVersion == 0 && len(others) == 0 {
 		isUpdate, err = t.hasContentAt(upload.Root)
@@ -63,10 +60,7 @@ func (t *Transaction) endShard(upload pending.Upload, end *pb.ShardEnd) (*pb.Sha
 	if upload.Shard == nil {
 		return nil, core.Reject(connect.CodeInvalidArgument, "the upload of %q is no shard", upload.Root)
 	}
-	others, err := t.ListShardUploads(upload, upload.HasSameAttempt)
-	if err != nil {
-		return nil, err
-	}
+	others := t.ListShardUploads(upload, upload.HasSameAttempt)
 	status := &pb.ShardStatus{Revision: uint64(t.Revision()), UnsavedIndexes: listUnsavedIndexes(upload, others)}
 	isUnfinished := func(other pending.Upload) bool {
 		return !other.Shard.GetHasSavedShare() && (upload.IsShardOf(other) || !other.Interrupted)
@@ -188,9 +182,8 @@ func (w *OutputWriter) JoinPieces(path string, piece *pb.Piece) (*pb.JoinResult,
 }
 
 // findOtherPieces returns the pending files of the other shards that have the path and source version of own.
-func (w *OutputWriter) findOtherPieces(own replication.Content) (pieces []replication.Content, _ error) {
-	uploads, err := w.ListShardUploads(w.upload, w.upload.IsShardOf)
-	for _, upload := range uploads {
+func (w *OutputWriter) findOtherPieces(own replication.Content) (pieces []replication.Content, err error) {
+	for _, upload := range w.ListShardUploads(w.upload, w.upload.IsShardOf) {
 		other, _, getErr := w.GetPendingContent(upload.ID, own.Path)
 		if err = cmp.Or(err, getErr); other.Piece != nil && bytes.Equal(other.Piece.GetSourceVersion(), own.Piece.GetSourceVersion()) {
 			pieces = append(pieces, other)

@@ -37,10 +37,10 @@ func (r *Reader) isAdmissionHeld() (bool, error) {
 func (r *Reader) CountTrashBytes() int64 { return r.Ledger.Trash.CountBytes() }
 
 // ReadPoolWithTrash is like ReadPool, but counts the trash as stored data.
-func (r *Reader) ReadPoolWithTrash(space *pb.ClusterSpace) (admission.Pool, error) {
+func (r *Reader) ReadPoolWithTrash(space *pb.ClusterSpace) admission.Pool {
 	pool := r.readPoolWithoutTrash(space)
 	pool.Stored = admission.SumDemands(pool.Stored, r.Ledger.Trash)
-	return pool, nil
+	return pool
 }
 
 func (r *Reader) readPoolWithoutTrash(space *pb.ClusterSpace) admission.Pool {

@@ -93,8 +93,6 @@ func (t *Transaction) selectFormat4Uploads(parent MarkedDirectory, name string, 
 func (t *Transaction) getMarkIndex(directory MarkedDirectory, unindexed []core.UploadID) (*markIndex, error) {
 	if index := t.markIndexes.byDirectory[directory.ID]; index != nil {
 		return index, nil
-	} else if t.markIndexes.byDirectory == nil {
-		t.markIndexes.byDirectory = map[core.DirectoryID]*markIndex{}
 	}
 	index := &markIndex{names: t.markIndexes.listNames(directory.Path), uploadsByName: map[string][]core.UploadID{}}
 	t.markIndexes.byDirectory[directory.ID] = index

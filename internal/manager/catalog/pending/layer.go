@@ -28,5 +28,9 @@ type lower struct{ *changelog.Transaction } // see [core.Transaction]
 
 // NewTransaction begins a transaction that modifies r.
 func NewTransaction(r *Reader, config core.Config) *Transaction {
-	return &Transaction{Reader: r, lower: lower{changelog.NewTransaction(&r.Reader, config)}}
+	return &Transaction{
+		Reader: r, lower: lower{changelog.NewTransaction(&r.Reader, config)}, editedMarks: map[MarkID]*pb.MarkRecord{},
+		markEdits:   markEdits{map[core.DirectoryID]bool{}, map[core.DirectoryID]map[core.UploadID]*pb.MarkRecord{}},
+		markIndexes: markIndexes{byDirectory: map[core.DirectoryID]*markIndex{}},
+	}
 }

@@ -132,9 +132,6 @@ type markEdits struct {
 }
 
 func (e *markEdits) addCleared(id MarkID, record *pb.MarkRecord) {
-	if e.cleared == nil {
-		e.cleared = map[core.DirectoryID]map[core.UploadID]*pb.MarkRecord{}
-	}
 	if e.cleared[id.Directory] == nil {
 		e.cleared[id.Directory] = map[core.UploadID]*pb.MarkRecord{}
 	}

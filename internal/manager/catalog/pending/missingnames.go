@@ -62,9 +62,6 @@ func (t *Transaction) EditMark(id MarkID) (*pb.MarkRecord, error) {
 	if !found {
 		return &pb.MarkRecord{}, err
 	}
-	if t.editedMarks == nil {
-		t.editedMarks = map[MarkID]*pb.MarkRecord{}
-	}
 	t.editedMarks[id] = record
 	return record, err
 }
@@ -106,8 +103,7 @@ func (t *Transaction) countMissingName(record *pb.MarkRecord, length int, sign i
 
 // IsMissing reports whether a mark has name among its missing names.
 func (r *Reader) IsMissing(id MarkID, name string) (bool, error) {
-	_, found, err := rowstore.Get(&r.Rows, r.EncodeMissingKey(id, name), func(_, _ []byte) (struct{}, error) { return struct{}{}, nil })
-	return found, err
+	return r.Rows.HasRow(r.EncodeMissingKey(id, name))
 }
 
 // AddMissingNames adds those of names that a mark does not have yet.
@@ -137,8 +133,6 @@ func (t *Transaction) AddMissingNames(id MarkID, names [][]byte) error {
 func (t *Transaction) recordMissingNamesChange(id core.DirectoryID) error {
 	if t.PredatesFormat(5) || t.markEdits.isRecorded[id] {
 		return nil
-	} else if t.markEdits.isRecorded == nil {
-		t.markEdits.isRecorded = map[core.DirectoryID]bool{}
 	}
 	t.markEdits.isRecorded[id] = true
 	return t.recordMarkerChange(id)

@@ -2,6 +2,7 @@ package pending
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
@@ -44,23 +45,16 @@ func (r *Reader) LoadUploadRows() error {
 }
 
 // ScanUploads iterates over the active and interrupted uploads in order of ID. It does not see writes made after the call.
-func (r *Reader) ScanUploads() core.Scan[Upload] {
+func (r *Reader) ScanUploads() iter.Seq[Upload] {
 	return scanByID(r.UploadRows.Active, r.UploadRows.interrupted)
 }
 
 // ScanActiveUploads is ScanUploads without the interrupted ones.
-func (r *Reader) ScanActiveUploads() core.Scan[Upload] { return scanByID(r.UploadRows.Active) }
+func (r *Reader) ScanActiveUploads() iter.Seq[Upload] { return scanByID(r.UploadRows.Active) }
 
-// ScanUploadsWithin is ScanUploads for those whose root is at or below path, and those with one of extraIDs.
-func (r *Reader) ScanUploadsWithin(path string, extraIDs ...core.UploadID) core.Scan[Upload] {
+// ScanUploadsWithin is ScanUploads for those whose root is at or below path.
+func (r *Reader) ScanUploadsWithin(path string) iter.Seq[Upload] {
 	var selected []*Upload
-	for _, id := range extraIDs {
-		if upload, found, err := r.GetUpload(id); err != nil {
-			return func(yield func(Upload, error) bool) { yield(upload, err) }
-		} else if found && !exnode.IsWithin(upload.Root, path) {
-			selected = append(selected, &upload)
-		}
-	}
 	for _, list := range [][]*Upload{r.UploadRows.Active, r.UploadRows.interrupted} {
 		index, _ := slices.BinarySearchFunc(list, &Upload{Root: path}, compareUploadRoots)
 		for ; index < len(list) && strings.HasPrefix(list[index].Root, path); index++ {
@@ -72,12 +66,12 @@ func (r *Reader) ScanUploadsWithin(path string, extraIDs ...core.UploadID) core.
 	return scanByID(selected)
 }
 
-func scanByID(lists ...[]*Upload) core.Scan[Upload] {
+func scanByID(lists ...[]*Upload) iter.Seq[Upload] {
 	uploads := slices.Concat(lists...)
 	slices.SortFunc(uploads, func(a, b *Upload) int { return cmp.Compare(a.ID, b.ID) })
-	return func(yield func(Upload, error) bool) {
+	return func(yield func(Upload) bool) {
 		for _, upload := range uploads {
-			if !yield(*upload, nil) {
+			if !yield(*upload) {
 				return
 			}
 		}

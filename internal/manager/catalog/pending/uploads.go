@@ -254,17 +254,14 @@ func (r *Reader) GetPendingContent(upload core.UploadID, path string) (replicati
 	return rowstore.Get(&r.Rows, replication.EncodePendingKey(upload, path), r.decodePendingRow)
 }
 
-// NewEndedEpochTest returns a function that reports whether a tag is a generation that has ended in this view.
-func (r *Reader) NewEndedEpochTest() (func(tag uint64) bool, error) {
+// NewEndedGenerationTest returns a function that reports whether a tag is a generation that has ended in this view.
+func (r *Reader) NewEndedGenerationTest() func(tag uint64) bool {
 	isOpen := map[uint64]bool{}
-	for upload, err := range r.ScanUploads() {
-		if err != nil {
-			return nil, err
-		}
+	for upload := range r.ScanUploads() {
 		isOpen[upload.Generation] = true
 	}
 	revision := uint64(r.Revision())
-	return func(tag uint64) bool { return tag != 0 && tag <= revision && !isOpen[tag] }, nil
+	return func(tag uint64) bool { return tag != 0 && tag <= revision && !isOpen[tag] }
 }
 
 // GetReservedBytes returns the bytes that admission counts for the upload.
@@ -283,4 +280,37 @@ func (u Upload) HasSameAttempt(other Upload) bool {
 // IsShardOf reports whether two shards with one destination divide the source in the same way.
 func (u Upload) IsShardOf(other Upload) bool {
 	return u.HasSameAttempt(other) && u.Shard.GetCount() == other.Shard.GetCount()
+}
+
+// WholeVersion selects the staging directory into which the sealed parts are merged. A lone part stages there directly.
+const WholeVersion = -1
+
+// EncodeRunScope returns the scope of the staging directories of a run.
+func EncodeRunScope(runID uint64) []byte { return core.Key{'r'}.WithUint64(runID) }
+
+// EncodeUploadScope returns the scope of the staging directories of an upload without a run.
+func EncodeUploadScope(id core.UploadID) []byte { return core.Key{'u'}.WithUint64(uint64(id)) }
+
+// GetStagingScope returns the scope under which the upload's staging directories are indexed.
+func (u Upload) GetStagingScope() []byte {
+	if u.Run != nil {
+		return EncodeRunScope(u.Run.GetRunId())
+	}
+	return EncodeUploadScope(core.UploadID(u.GetStagingVersion()))
+}
+
+// GetStagingVersion names the staging directories of an upload without a run.
+func (u Upload) GetStagingVersion() uint64 { return cmp.Or(u.Shard.GetStagingVersion(), uint64(u.ID)) }
+
+// FormatStagingName returns the name of the staging directories of part, which may be WholeVersion.
+func (u Upload) FormatStagingName(part int) string {
+	return exnode.FormatStagingName(cmp.Or(u.Run.GetStagingVersion(), u.GetStagingVersion()), part)
+}
+
+// GetStagingName returns the name of the staging directories that the upload may write.
+func (u Upload) GetStagingName() string {
+	if u.HasParts() {
+		return u.FormatStagingName(int(u.Run.GetPart()))
+	}
+	return u.FormatStagingName(WholeVersion)
 }

@@ -60,7 +60,7 @@ func (r *Reader) CheckNotRevoked(caller *pb.Caller, acceptsUnknownLogin bool) er
 
 // ScanRevokedNames iterates over the names of the revoked principals and devices.
 func (r *Reader) ScanRevokedNames() core.Scan[string] {
-	return rowstore.ScanRange(&r.Rows, rowstore.WithPrefix(core.NewKey(core.TableRevoked)), func(suffix, _ []byte) (string, error) { return string(suffix), nil })
+	return rowstore.ScanRange(&r.Rows, rowstore.WithPrefix(core.NewKey(core.TableRevoked)), rowstore.DecodeKeySuffix)
 }
 
 // WritePrincipal stores a principal, and lists its name if it is revoked.

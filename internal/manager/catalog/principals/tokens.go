@@ -97,7 +97,7 @@ func (t *Transaction) isOwnToken(grant *pb.Grant, creator string) bool {
 
 // admitOwnToken bounds the rows that a user who is no admin can add. It lists the token in user, which the caller must write.
 func (t *Transaction) admitOwnToken(user *pb.Principal, request *pb.CreateTokenRequest) error {
-	_, exists, err := rowstore.Get(&t.Rows, encodeTokenKey(request.GetSecretHash()), rowstore.DecodeKeySuffix)
+	exists, err := t.Rows.HasRow(encodeTokenKey(request.GetSecretHash()))
 	switch validity := time.Duration(request.GetValidityNanos()); {
 	case err != nil || t.Caller.GetAdmin():
 		return err

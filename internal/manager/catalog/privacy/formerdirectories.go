@@ -158,9 +158,6 @@ func (r *Reader) listFormerDirectories(access *namespace.Access, path string) ([
 	} else if len(directories) > maxFormerDirectories {
 		directories, _ = limitFormerDirectories(directories)
 	}
-	if access.FormerDirectories == nil {
-		access.FormerDirectories = map[string][]namespace.Entry{}
-	}
 	access.FormerDirectories[path] = directories
 	return directories, nil
 }
@@ -213,8 +210,6 @@ func (r *Reader) chooseNarrowerGroup(access *namespace.Access, first, second str
 	group, isCached := access.NarrowerGroups[[2]string{first, second}]
 	if isCached {
 		return group, nil
-	} else if access.NarrowerGroups == nil {
-		access.NarrowerGroups = map[[2]string]string{}
 	}
 	if group, err = r.findNarrowerGroup(first, second); err == nil {
 		access.NarrowerGroups[[2]string{first, second}] = group

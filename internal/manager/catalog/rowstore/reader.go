@@ -143,3 +143,9 @@ func DecodeMessage[M any, P interface {
 
 // DecodeKeySuffix is the decoder that ignores values.
 func DecodeKeySuffix(suffix, _ []byte) (string, error) { return string(suffix), nil }
+
+// HasRow reports whether a row exists.
+func (r *Reader) HasRow(rowKey []byte) (bool, error) {
+	_, found, err := Get(r, rowKey, func(_, _ []byte) (struct{}, error) { return struct{}{}, nil })
+	return found, err
+}

@@ -119,7 +119,7 @@ func (t *Transaction) mayContainOnlyCopy(root namespace.Entry) (bool, error) {
 	if t.PredatesFormat(4) {
 		limit = maxFormat3SearchedEntries
 	}
-	for entry, err := range t.ScanDescendants(root, namespace.Walk{Descend: func(namespace.Entry) (bool, error) { return true, nil }}) {
+	for entry, err := range t.ScanDescendants(root, namespace.Walk{}) {
 		if entryCount++; err != nil || entryCount > limit || t.MayBeOnlyCopy(&entry) {
 			return true, err
 		}
@@ -137,7 +137,7 @@ const maxAccessTombstones = 1 << 15
 func (t *Transaction) writeAccessTombstones(root namespace.Entry) error {
 	var kept []namespace.Entry
 	entryCount := 0
-	for entry, err := range t.ScanTree(root, namespace.Walk{Descend: func(namespace.Entry) (bool, error) { return true, nil }}) {
+	for entry, err := range t.ScanTree(root, namespace.Walk{}) {
 		if err != nil {
 			return err
 		} else if entryCount++; entryCount > trees.MaxSuccessionEntries || len(kept) == maxAccessTombstones {
@@ -197,7 +197,7 @@ func (t *Transaction) settleProvisionalGroups(path string, replaced *namespace.E
 		return err
 	}
 	entryCount := 0
-	for entry, err := range t.ScanDescendants(root, namespace.Walk{Descend: func(namespace.Entry) (bool, error) { return true, nil }}) {
+	for entry, err := range t.ScanDescendants(root, namespace.Walk{}) {
 		if entryCount++; err != nil || entryCount > trees.MaxSuccessionEntries || t.Budget.ExceedsFraction(2) {
 			return err
 		} else if !entry.HasProvisionalGroup || entry.Owner != t.Caller.GetName() {

@@ -290,7 +290,7 @@ func (r *Reader) ListDeliveryPins(content replication.Content) (pins []*pb.RuleP
 		if !found || r.Rules[index].GetHasEnded() {
 			continue
 		}
-		_, isFollowed, err := rowstore.Get(&r.Rows, encodeTaskContentKey(r.Rules[index].GetTaskId(), content.ID), rowstore.DecodeKeySuffix)
+		isFollowed, err := r.Rows.HasRow(encodeTaskContentKey(r.Rules[index].GetTaskId(), content.ID))
 		if err != nil {
 			return nil, err
 		} else if !isFollowed {

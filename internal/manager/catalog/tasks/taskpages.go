@@ -68,7 +68,7 @@ func (r *Reader) ScanTaskContents(task *pb.TaskRecord, first exnode.ContentID) c
 				return content, err
 			}
 			path, err := r.DescribeContent(editor.access, content)
-			return content, cmp.Or(err, core.Reject(connect.CodeAborted, "superseded: %q was changed again at version %d", path, content.PolicyVersion))
+			return content, cmp.Or(err, core.Reject(connect.CodeAborted, "overridden: %q was changed again at version %d", path, content.PolicyVersion))
 		}
 		for row, err := range r.scanTaskContents(task.GetId(), first) {
 			var content replication.Content
@@ -144,7 +144,7 @@ func (r *Reader) planTaskPage(task *pb.TaskRecord, root namespace.Entry, cursor 
 		for file, err := range editor.scanFilesToChange(root, walk) {
 			isVisited := false
 			if err == nil && task.GetWalkCount() > 0 {
-				_, isVisited, err = rowstore.Get(&r.Rows, encodeTaskContentKey(task.GetId(), file.ID), rowstore.DecodeKeySuffix)
+				isVisited, err = r.Rows.HasRow(encodeTaskContentKey(task.GetId(), file.ID))
 			}
 			if !isVisited && !yield(file, err) {
 				return

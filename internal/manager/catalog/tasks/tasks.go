@@ -59,8 +59,7 @@ func (r *Reader) RequireTask(id uint64) (*pb.TaskRecord, error) {
 
 // IsTaskOpen reports whether the leader has work left for a task. That includes forgetting the files of one that has ended.
 func (r *Reader) IsTaskOpen(id uint64) (bool, error) {
-	_, found, err := rowstore.Get(&r.Rows, encodeTaskKey(taskRowOpen, id), rowstore.DecodeKeySuffix)
-	return found, err
+	return r.Rows.HasRow(encodeTaskKey(taskRowOpen, id))
 }
 
 // ScanTasks iterates in order over the tasks with an ID above after: all of them, or only the open ones.

@@ -115,10 +115,8 @@ func (r *Reader) checkFinished(directory namespace.Entry) error {
 	} else if len(marks) > 0 {
 		return core.Reject(connect.CodeFailedPrecondition, "upload %d has not finished directory %q", marks[0].Upload, directory.Path)
 	}
-	for upload, err := range r.ScanUploadsWithin(directory.Path) {
-		if err != nil {
-			return err
-		} else if upload.IsTree() {
+	for upload := range r.ScanUploadsWithin(directory.Path) {
+		if upload.IsTree() {
 			return core.Reject(connect.CodeFailedPrecondition, "upload %d is saving into directory %q", upload.ID, directory.Path)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/changelog"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
@@ -169,25 +170,56 @@ func countCommitted(response *pb.SaveFilesResponse) (commitCount uint32) {
 }
 
 // closeEndedGeneration handles the CloseUpload of a client whose generation has already ended, as by a completion or a move.
-func (t *Transaction) closeEndedGeneration(request *pb.CloseUploadRequest) (err error) {
-	if len(request.GetOrphanDepotNumbers()) > 0 && !t.IsFormat1Command {
-		err = t.enqueueOrphansIfEnded(request.GetOrphanDepotNumbers(), request.GetToken().GetGeneration())
+func (t *Transaction) closeEndedGeneration(request *pb.CloseUploadRequest) error {
+	// The token may name a generation that is, or may become, that of an open upload.
+	if generation := request.GetToken().GetGeneration(); len(request.GetOrphanDepotNumbers()) > 0 && !t.IsFormat1Command &&
+		generation < uint64(t.Revision()) && t.NewEndedGenerationTest()(generation) {
+		t.EnqueueOrphansOn(request.GetOrphanDepotNumbers(), generation)
 	}
-	if request.GetCompleted() {
-		return cmp.Or(err, t.completeEndedUpload(core.UploadID(request.GetToken().GetId())))
+	if !request.GetCompleted() {
+		return nil
 	}
-	return err
+	return t.completeEndedUpload(core.UploadID(request.GetToken().GetId()))
 }
 
-// enqueueOrphansIfEnded ignores a generation that is, or may become, that of an open upload.
-func (t *Transaction) enqueueOrphansIfEnded(depotNumbers []uint32, generation uint64) error {
-	for upload, err := range t.ScanUploads() {
-		if err != nil || upload.Generation == generation {
-			return err
+// ListShardUploads returns the other uploads that match, of the shards of any count with the destination of upload.
+func (r *Reader) ListShardUploads(upload pending.Upload, matches func(pending.Upload) bool) (uploads []pending.Upload) {
+	for other := range r.ScanUploadsWithin(upload.Root) {
+		if other.Shard != nil && other.ID != upload.ID && other.Owner == upload.Owner && other.Root == upload.Root &&
+			other.Kind == upload.Kind && bytes.Equal(other.Selection, upload.Selection) && matches(other) {
+			uploads = append(uploads, other)
 		}
 	}
-	if generation != 0 && generation < uint64(t.Revision()) {
-		t.EnqueueOrphansOn(depotNumbers, generation)
+	return uploads
+}
+
+// supersedeShards takes an undivided upload that has succeeded. It ends the interrupted shards that it covers, so the
+// running ones can no longer wait for those.
+func (t *Transaction) supersedeShards(upload pending.Upload) error {
+	if upload.Shard != nil || t.PredatesFormat(5) {
+		return nil
+	}
+	for other := range t.ScanUploadsWithin(upload.Root) {
+		switch {
+		case other.Shard == nil || other.Owner != upload.Owner || other.Root != upload.Root:
+		case len(upload.Selection) > 0 && !bytes.Equal(upload.Selection, other.Selection):
+		case other.Interrupted && other.Run == nil:
+			if err := t.DropShardUpload(other); err != nil {
+				return err
+			}
+		default:
+			other.Shard = proto.CloneOf(other.Shard)
+			other.Shard.IsUpdate = true
+			t.WriteUpload(other)
+		}
 	}
 	return nil
+}
+
+// DropShardUpload ends the upload of a shard whose share another upload has covered.
+func (t *Transaction) DropShardUpload(upload pending.Upload) (err error) {
+	if upload.IsFile() {
+		err = t.ClearMarksWithin(upload.ID, "")
+	}
+	return cmp.Or(err, t.supersedeUpload(upload.ID))
 }

@@ -33,10 +33,7 @@ func (r *Reader) SumFormat1Usage(user string) (int64, error) {
 		return 0, err
 	}
 	usage := root.Summary.Users[user].Totals.Bytes
-	for upload, err := range r.ScanUploads() {
-		if err != nil {
-			return 0, err
-		}
+	for upload := range r.ScanUploads() {
 		if upload.Owner != user {
 			continue
 		}
@@ -75,10 +72,7 @@ type format1Demand struct {
 func (t *Transaction) admitFormat1Upload(upload pending.Upload, byteCount int64) error {
 	space := t.Format1Space
 	demands, ownerBytes := []format1Demand{{space.GetRepairBytes(), 1}}, byteCount
-	for other, err := range t.ScanUploads() {
-		if err != nil {
-			return err
-		}
+	for other := range t.ScanUploads() {
 		if other.ID != upload.ID && !other.Interrupted {
 			demands = append(demands, format1Demand{other.RemainingBytes, other.Policy.TargetReplicas})
 			if other.Owner == upload.Owner {

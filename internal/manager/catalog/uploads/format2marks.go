@@ -57,12 +57,8 @@ func (t *Transaction) completeUndeclaredTree(upload pending.Upload) error {
 
 // clearEarlierAttempts clears the marks that ended uploads of the same source left below root.
 func (t *Transaction) clearEarlierAttempts(completed pending.Upload, root namespace.Entry) error {
-	directory, err := t.ReadDirectory(root.Directory)
+	_, whole, err := t.ReadWholeDirectory(root.Directory)
 	if err != nil || !completed.IsResumable() {
-		return err
-	}
-	whole, err := t.ReadWholeSummary(root.Directory, directory)
-	if err != nil {
 		return err
 	}
 	sourceID := completed.EncodeMark().GetSourceId()

@@ -87,10 +87,9 @@ func (t *Transaction) AbortUpload(upload pending.Upload) error {
 }
 
 // ExpireUploads is part of a tick. It interrupts or drops the uploads whose clients have been silent.
-func (t *Transaction) ExpireUploads() error {
-	for upload, err := range t.ScanUploads() {
+func (t *Transaction) ExpireUploads() (err error) {
+	for upload := range t.ScanUploads() {
 		switch silence := t.Time().Sub(upload.LastHeartbeat); {
-		case err != nil:
 		case silence > pending.InterruptTimeout && (upload.RootRemoved || upload.IsRepeated) && t.HasTooManyMarks(upload.ID):
 			err = t.AbortUpload(upload) // its directories stay unfinished
 		case silence > pending.InterruptTimeout && upload.RootRemoved:

@@ -9,7 +9,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
 	"github.com/suvela/depotfs/internal/manager/catalog/pending"
-	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -29,10 +28,7 @@ func (r *Reader) ListUploads(access *namespace.Access, path string) ([]*pb.Uploa
 			return nil, err
 		}
 	}
-	for upload, err := range r.ScanUploads() {
-		if err != nil {
-			return nil, err
-		}
+	for upload := range r.ScanUploads() {
 		if !access.IsOwner(upload.Owner) && !access.MaySearchFormerAncestors(upload) {
 			delete(infos, upload.ID)
 		} else if infos[upload.ID] != nil || exnode.IsWithin(upload.Root, path) {
@@ -90,11 +86,10 @@ func (r *Reader) describeMark(mark pending.Mark) (*pb.UploadInfo, error) {
 
 // MayOwnerWriteRoot reports whether an upload's owner may write to its root, or to the nearest directory above if that is none.
 func (r *Reader) MayOwnerWriteRoot(upload pending.Upload) (bool, error) {
-	owner, _, err := r.GetPrincipal(upload.Owner)
+	access, err := r.NewUserAccess(upload.Owner)
 	if err != nil {
 		return false, err
 	}
-	access := r.NewAccess(&pb.Caller{Name: upload.Owner, Admin: identity.Role(owner.GetRole()) == identity.RoleAdmin})
 	for path := upload.Root; ; path, _ = core.SplitPath(path) {
 		entry, found, err := access.GetEntry(path)
 		if mayWrite := found && access.MayWrite(entry); err != nil || mayWrite || entry.IsDirectory() {

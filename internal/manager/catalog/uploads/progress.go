@@ -78,18 +78,23 @@ func (t *Transaction) AbortUploadsInto(root namespace.Entry) error {
 	if err != nil {
 		return err
 	}
-	for upload, err := range t.ScanUploadsWithin(root.Path, slices.Collect(maps.Keys(whole.Marks))...) {
-		isAffected := false
-		if err == nil && upload.IsTree() {
-			isAffected = whole.Marks[upload.ID] > 0
-			if !isAffected && exnode.IsWithin(upload.Root, root.Path) {
-				_, isAffected, err = t.GetEntry(upload.Root)
-			}
-			if isAffected {
-				err = t.AbortUpload(upload)
-			}
+	uploads := slices.Collect(t.ScanUploadsWithin(root.Path))
+	for _, id := range slices.Sorted(maps.Keys(whole.Marks)) {
+		if upload, found, err := t.GetUpload(id); err != nil {
+			return err
+		} else if found && !exnode.IsWithin(upload.Root, root.Path) {
+			uploads = append(uploads, upload)
 		}
-		if err == nil && !isAffected && exnode.IsWithin(upload.Root, root.Path) {
+	}
+	slices.SortFunc(uploads, func(a, b pending.Upload) int { return cmp.Compare(a.ID, b.ID) })
+	for _, upload := range uploads {
+		isWithin, isAffected := exnode.IsWithin(upload.Root, root.Path), upload.IsTree() && whole.Marks[upload.ID] > 0
+		if upload.IsTree() && isWithin && !isAffected {
+			_, isAffected, err = t.GetEntry(upload.Root)
+		}
+		if isAffected {
+			err = t.AbortUpload(upload)
+		} else if isWithin && err == nil {
 			err = t.RecordFormerAncestors(upload)
 		}
 		if err != nil {
@@ -101,18 +106,15 @@ func (t *Transaction) AbortUploadsInto(root namespace.Entry) error {
 
 // AbandonUploads drops the caller's uploads at or below a path that is removed recursively, which returns their
 // space: an interrupted one at once, and an active one if its client, which may have just been killed, stays silent.
-func (t *Transaction) AbandonUploads(path string) (uploadCount int, err error) {
-	for upload, err := range t.ScanUploadsWithin(path) {
-		if err == nil && t.MayModify(upload.Owner) {
-			uploadCount++
-			upload.RootRemoved = true
-			if upload.Interrupted {
-				err = t.abortRemovedUpload(upload)
-			} else {
-				t.WriteUpload(upload)
-			}
+func (t *Transaction) AbandonUploads(path string) (uploadCount int, _ error) {
+	for upload := range t.ScanUploadsWithin(path) {
+		if !t.MayModify(upload.Owner) {
+			continue
 		}
-		if err != nil {
+		uploadCount++
+		if upload.RootRemoved = true; !upload.Interrupted {
+			t.WriteUpload(upload)
+		} else if err := t.abortRemovedUpload(upload); err != nil {
 			return 0, err
 		}
 	}

@@ -50,10 +50,8 @@ func (t *Transaction) PurgeStagingDirectory(directory StagingDirectory) error {
 
 // discardStagedOutputs deletes what an upload has staged outside any run. Its sources were kept, since nothing was published.
 func (t *Transaction) discardStagedOutputs(upload pending.Upload) error {
-	if t.PredatesFormat(5) || !upload.IsTree() {
+	if t.PredatesFormat(5) || !upload.IsTree() || t.sharesStagedOutputs(upload) {
 		return nil
-	} else if isShared, err := t.sharesStagedOutputs(upload); isShared || err != nil {
-		return err
 	}
 	for directory, err := range t.ScanStagingDirectories(pending.EncodeUploadScope(core.UploadID(upload.GetStagingVersion())), "", nil) {
 		if err == nil && t.Caller == nil && t.IsBatchFull() {
@@ -72,7 +70,7 @@ func (t *Transaction) discardStagedOutputs(upload pending.Upload) error {
 // ListStagingPaths returns the paths of up to limit staging directories of any user, and the cursor of the next ones, if any.
 func (r *Reader) ListStagingPaths(cursor []byte, limit int) (paths []string, nextCursor []byte, _ error) {
 	keys := rowstore.WithPrefix(core.NewKey(core.TableStaging)).StartAt(core.NewKey(core.TableStaging).WithBytes(cursor))
-	for suffix, err := range rowstore.ScanRange(&r.Rows, keys, func(suffix, _ []byte) (string, error) { return string(suffix), nil }) {
+	for suffix, err := range rowstore.ScanRange(&r.Rows, keys, rowstore.DecodeKeySuffix) {
 		if limit--; err != nil || limit < 0 {
 			return paths, []byte(suffix), err
 		}
@@ -85,4 +83,10 @@ func (r *Reader) ListStagingPaths(cursor []byte, limit int) (paths []string, nex
 		}
 	}
 	return paths, nil, nil
+}
+
+// sharesStagedOutputs reports whether another shard still needs what an upload without a run has staged.
+func (r *Reader) sharesStagedOutputs(upload pending.Upload) bool {
+	hasSameStaging := func(other pending.Upload) bool { return other.GetStagingVersion() == upload.GetStagingVersion() }
+	return upload.Shard != nil && len(r.ListShardUploads(upload, hasSameStaging)) > 0
 }
