@@ -69,7 +69,7 @@ func (s *Service) waitForView(ctx context.Context, waitNanos int64, isReady func
 		}
 		view.Close()
 		select {
-		case <-view.Superseded():
+		case <-view.Outdated():
 			continue
 		case <-expired:
 		case <-ctx.Done():

@@ -43,10 +43,7 @@ func (f *changeFeed) countUploads() error {
 	for _, mark := range marks {
 		hasMark[mark.Upload] = true
 	}
-	for upload, err := range f.view.ScanUploads() {
-		if err != nil {
-			return err
-		}
+	for upload := range f.view.ScanUploads() {
 		if !hasMark[upload.ID] {
 			mayAdd, err := f.mayAddWithoutMark(upload, exists, root.GetOutputPath() != "")
 			if mayAdd && err == nil {

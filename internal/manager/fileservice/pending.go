@@ -51,10 +51,7 @@ func (s *Service) ListPending(ctx context.Context, request *pb.ListPendingReques
 	}
 	defer page.view.Close()
 	response, selected := &pb.ListPendingResponse{}, catalog.UploadID(request.GetUploadId())
-	for upload, err := range page.view.ScanUploads() {
-		if err != nil {
-			return nil, err
-		}
+	for upload := range page.view.ScanUploads() {
 		if upload.ID < cursor.upload || selected != 0 && upload.ID != selected || !areNested(upload.Root, root) {
 			continue
 		}

@@ -51,9 +51,7 @@ func (r Recoverer) surveyDepots(ctx context.Context) (survey, error) {
 	}
 	defer view.Close()
 	result := survey{depots: map[catalog.DepotNumber]*depotSurvey{}}
-	if result.hasUploadEnded, err = view.NewEndedEpochTest(); err != nil {
-		return survey{}, err
-	}
+	result.hasUploadEnded = view.NewEndedGenerationTest()
 	var group errgroup.Group
 	group.SetLimit(depotConcurrency)
 	memory := semaphore.NewWeighted(maxComparedReplicas)

@@ -73,7 +73,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanned plan.Scope, submit f
 	defer current.Close()
 	d.scans.Inc()
 	result := scanResult{
-		conditions: current.Conditions, lastUnsettled: view.GetLastUnsettledRevision(), viewReplaced: view.Superseded(),
+		conditions: current.Conditions, lastUnsettled: view.GetLastUnsettledRevision(), viewReplaced: view.Outdated(),
 		findings: reclaim.NewFindings(current), backlog: newSiteBacklog(),
 	}
 	var tasks []task
@@ -140,7 +140,7 @@ func (d *dispatcher) waitForNextScan(ctx context.Context, last scanResult, scanD
 				return
 			}
 			view := d.config.Catalog.OpenLocalView()
-			last.viewReplaced = view.Superseded()
+			last.viewReplaced = view.Outdated()
 			view.Close()
 		case <-time.After(pollInterval):
 		}

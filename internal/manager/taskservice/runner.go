@@ -95,7 +95,7 @@ func (r *Runner) runWhileLeader(ctx context.Context) {
 
 func waitForChange(ctx context.Context, view *catalog.View, timeout time.Duration) {
 	select {
-	case <-view.Superseded():
+	case <-view.Outdated():
 	case <-ctx.Done():
 	case <-time.After(timeout):
 	}

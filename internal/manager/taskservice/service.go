@@ -80,7 +80,7 @@ func (s Service) GetTask(ctx context.Context, request *pb.GetTaskRequest) (*pb.G
 		}
 		view.Close()
 		select {
-		case <-view.Superseded():
+		case <-view.Outdated():
 		case <-pollCtx.Done():
 		}
 	}

@@ -182,7 +182,7 @@ func (r *Reader) IsWatch(upload pending.Upload) (bool, error) {
 	return mark.Record.GetIsDeclared() && !mark.Record.GetIsClosed(), err
 }
 
-// This file makes the missing name that marks a half-written file follow that file.
+// The missing name that marks a half-written file follows that file when it is moved, removed or restored.
 
 // EncodeFileMarks returns the marks that have the open name of an entry, in the form in which they follow it.
 func (t *Transaction) EncodeFileMarks(entry Entry) (encoded []*pb.FileMark, _ error) {

@@ -133,7 +133,7 @@ func DecodeAdditions(messages []*pb.ReplicaAddition) (additions []accounting.Rep
 	return additions
 }
 
-// This file keeps one user's change of a file from undoing or enlarging another user's ReplicaAddition.
+// One user's change of a file never undoes or enlarges another user's addition.
 
 // listOthersPins returns the pinned sites in the additions of all but user.
 func (c Content) listOthersPins(user string) (sites []exnode.Site) {

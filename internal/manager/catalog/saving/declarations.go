@@ -15,7 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// This file answers whether a tree is whole. A tree upload's mark on a directory has three possible reasons:
+// Marks say whether a tree is whole. A tree upload's mark on a directory has three possible reasons:
 //
 //  1. A name that the upload has declared there is missing: no upload has saved or confirmed it since.
 //  2. The directory is open: the upload has said that more is to come, and nobody has closed it.

@@ -223,3 +223,50 @@ func (t *Transaction) DropShardUpload(upload pending.Upload) (err error) {
 	}
 	return cmp.Or(err, t.supersedeUpload(upload.ID))
 }
+
+// FinishFile clears the marks of a file's upload, and those of earlier attempts to save the same file.
+func (t *Transaction) FinishFile(upload pending.Upload) error {
+	if err := t.ClearMarksWithin(upload.ID, ""); err != nil {
+		return err
+	}
+	parentPath, name := core.SplitPath(upload.Root)
+	parent, found, err := t.GetEntry(parentPath)
+	if !found || !parent.IsDirectory() {
+		return err
+	}
+	t.RecordChange(changelog.Change{Kind: changelog.UploadChanged, Path: upload.Root})
+	marks, err := t.ListMarksWithName(parent.Directory, name)
+	for _, mark := range marks {
+		if err == nil && string(mark.Record.GetFileName()) == name && mark.State != pb.UploadState_UPLOAD_STATE_ACTIVE {
+			err = t.ClearMark(parent.Directory, mark.Upload)
+		}
+	}
+	return err
+}
+
+// completeUpload updates the marks after an upload has saved all of its root.
+func (t *Transaction) completeUpload(upload pending.Upload) error {
+	switch err := t.supersedeShards(upload); {
+	case err != nil:
+		return err
+	case upload.IsFile():
+		return cmp.Or(t.ConfirmPath(upload, upload.Root), t.FinishFile(upload))
+	case !upload.IsTree() || upload.Run != nil:
+		return nil
+	case upload.SendsDeclarations:
+		return t.completeTree(upload)
+	default:
+		return t.completeUndeclaredTree(upload)
+	}
+}
+
+// completeEndedUpload handles a client that had saved everything when its upload was ended, as by a move.
+func (t *Transaction) completeEndedUpload(id core.UploadID) error {
+	mark, err := t.GetMark(id)
+	if err != nil || mark.State != pb.UploadState_UPLOAD_STATE_ENDED || mark.Owner != t.Caller.GetName() {
+		return err
+	} else if mark.Record.GetIsDeclared() {
+		return t.CloseAllDirectories(id)
+	}
+	return t.ClearMarksWithin(id, "")
+}

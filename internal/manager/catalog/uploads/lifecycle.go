@@ -3,11 +3,15 @@ package uploads
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"slices"
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/changelog"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
 	"github.com/suvela/depotfs/internal/manager/catalog/pending"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -108,4 +112,66 @@ func (t *Transaction) ExpireUploads() (err error) {
 		}
 	}
 	return nil
+}
+
+// AbortUploadsInto ends the tree uploads whose root, or one of whose unfinished directories, is about
+// to leave its path. They would otherwise save the rest there, and report the whole as saved.
+func (t *Transaction) AbortUploadsInto(root namespace.Entry) error {
+	if !root.IsDirectory() {
+		return nil
+	}
+	directory, err := t.ReadDirectory(root.Directory)
+	if err := cmp.Or(err, t.ReviewMarks(root.Parent)); err != nil {
+		return err
+	}
+	whole, err := t.ReadWholeSummary(root.Directory, directory)
+	if err != nil {
+		return err
+	}
+	uploads := slices.Collect(t.ScanUploadsWithin(root.Path))
+	for _, id := range slices.Sorted(maps.Keys(whole.Marks)) {
+		if upload, found, err := t.GetUpload(id); err != nil {
+			return err
+		} else if found && !exnode.IsWithin(upload.Root, root.Path) {
+			uploads = append(uploads, upload)
+		}
+	}
+	slices.SortFunc(uploads, func(a, b pending.Upload) int { return cmp.Compare(a.ID, b.ID) })
+	for _, upload := range uploads {
+		isWithin, isAffected := exnode.IsWithin(upload.Root, root.Path), upload.IsTree() && whole.Marks[upload.ID] > 0
+		if upload.IsTree() && isWithin && !isAffected {
+			_, isAffected, err = t.GetEntry(upload.Root)
+		}
+		if isAffected {
+			err = t.AbortUpload(upload)
+		} else if isWithin && err == nil {
+			err = t.RecordFormerAncestors(upload)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AbandonUploads drops the caller's uploads at or below a path that is removed recursively, which returns their
+// space: an interrupted one at once, and an active one if its client, which may have just been killed, stays silent.
+func (t *Transaction) AbandonUploads(path string) (uploadCount int, _ error) {
+	for upload := range t.ScanUploadsWithin(path) {
+		if !t.MayModify(upload.Owner) {
+			continue
+		}
+		uploadCount++
+		if upload.RootRemoved = true; !upload.Interrupted {
+			t.WriteUpload(upload)
+		} else if err := t.abortRemovedUpload(upload); err != nil {
+			return 0, err
+		}
+	}
+	return uploadCount, nil
+}
+
+// abortRemovedUpload keeps the marks in the trash, so that a restored tree is still unfinished.
+func (t *Transaction) abortRemovedUpload(upload pending.Upload) error {
+	return cmp.Or(t.ClearMarksWithin(upload.ID, core.RootPath), t.AbortUpload(upload))
 }

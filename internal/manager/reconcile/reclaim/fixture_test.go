@@ -97,8 +97,7 @@ func (f *fixture) purgeAndListTrash(shortages ...Shortage) (paths []string) {
 	purger := f.newReclaimer()
 	for range freshHeartbeatCount {
 		f.runPurger(purger, f.newFindings(shortages...))
-		for upload, err := range f.Catalog.GetView().ScanActiveUploads() {
-			require.NoError(f.t, err)
+		for upload := range f.Catalog.GetView().ScanActiveUploads() {
 			if token := (&pb.UploadToken{Id: uint64(upload.ID), Generation: upload.Generation}); upload.RemainingBytes > 0 {
 				f.sendUploadHeartbeat(&pb.UpdateUploadRequest{Token: token, RemainingBytes: upload.RemainingBytes})
 			}

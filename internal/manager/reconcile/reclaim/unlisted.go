@@ -80,11 +80,8 @@ func (r *Reclaimer) listDepotsToSearch(searchedAt map[exnode.DepotID]time.Time) 
 // FreeUnlisted frees the allocations on depot that the catalog does not list, and never will.
 func (r *Reclaimer) FreeUnlisted(ctx context.Context, depot catalog.Depot) error {
 	before := r.config.Catalog.OpenLocalView()
-	hasEnded, err := before.NewEndedEpochTest()
+	hasEnded := before.NewEndedGenerationTest()
 	before.Close()
-	if err != nil {
-		return err
-	}
 	ids, err := r.listAllocations(ctx, depot.Depot, func(item depotclient.InventoryItem) bool { return isExtendedCopy(item) || hasEnded(item.Tag) })
 	if err != nil {
 		return err

@@ -30,10 +30,7 @@ type uploadStalls map[catalog.UploadID]uploadStall
 func (s *uploadStalls) countBytesInFlight(view *catalog.View, isBlocked bool) (byteCount int64, _ error) {
 	previous := *s
 	*s = uploadStalls{}
-	for upload, err := range view.ScanActiveUploads() {
-		if err != nil {
-			return 0, err
-		}
+	for upload := range view.ScanActiveUploads() {
 		stall, found := previous[upload.ID]
 		if !isBlocked || !found || stall.registeredBytes != upload.RegisteredBytes {
 			stall = uploadStall{registeredBytes: upload.RegisteredBytes, lastHeartbeat: upload.LastHeartbeat}
@@ -52,10 +49,7 @@ func (s *uploadStalls) countBytesInFlight(view *catalog.View, isBlocked bool) (b
 
 // listUploadNeeds returns the needs of the open uploads. Some may be met already.
 func (r *Reclaimer) listUploadNeeds(current *plan.Snapshot) (needs []spaceNeed, _ error) {
-	pool, err := current.View.ReadPoolWithTrash(current.Resolver.EstimateSpace(current.View))
-	if err != nil {
-		return nil, err
-	}
+	pool := current.View.ReadPoolWithTrash(current.Resolver.EstimateSpace(current.View))
 	pending, unlisted := r.sumPendingBytes(current.Space), SiteBytes{}
 	for index, site := range pool.Sites {
 		pool.Sites[index].FreeBytes = 0 // the estimate may have a later heartbeat than current.Space
