@@ -198,3 +198,20 @@ func TestFilesOfOneUsersOpenTasksAreBounded(t *testing.T) {
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(checkTask(s.startAugment("/run", change))))
 	require.NoError(t, checkTask(s.switchUser("bob").startAugment("/run", change)))
 }
+
+func TestCancelWithdrawsTheAdditionThatAnOverwrittenFileHasPassedOn(t *testing.T) {
+	s := startSession(t)
+	s.saveEmptyFiles("/run/%d", 4)
+	s.advanceTaskTo(s.startAugment("/run", &pb.PolicyChange{}), pb.TaskState_TASK_STATE_RUNNING)
+	id := s.startAugment("/run", &pb.PolicyChange{})
+	s.advanceTaskTo(id, pb.TaskState_TASK_STATE_RUNNING)
+	s.saveEmptyFiles("/run/%d", 2)
+	s.saveEmptyFiles("/run/%d", 1)
+	require.NoError(t, s.moveTree("/run/3", "/run/2"), "both files have a row")
+	require.Equal(t, map[string]int{"5 []": 3}, s.countPlacements("/run"))
+
+	require.NoError(t, s.cancelTask(id))
+	s.advanceTaskTo(id, pb.TaskState_TASK_STATE_CANCELLED)
+
+	require.Equal(t, map[string]int{"4 []": 3}, s.countPlacements("/run"), "the addition of the first task stays")
+}

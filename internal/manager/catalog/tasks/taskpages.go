@@ -2,6 +2,8 @@ package tasks
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -278,7 +280,7 @@ func (t *Transaction) forgetTaskContents(task *pb.TaskRecord) error {
 	if err != nil {
 		return err
 	}
-	var changed []replication.Content
+	changed := map[exnode.ContentID]replication.Content{}
 	for _, row := range rows {
 		t.DeleteRow(encodeTaskContentKey(task.GetId(), row.id))
 		if task.GetChange().GetMinReplicas() > 0 {
@@ -287,17 +289,22 @@ func (t *Transaction) forgetTaskContents(task *pb.TaskRecord) error {
 			}
 		}
 		if added := replication.DecodeAdditions([]*pb.ReplicaAddition{row.added})[0]; !HasTaskEnded(task) && added.Replicas+len(added.PinnedSites) > 0 {
-			content, found, err := t.GetContent(row.id)
+			contents, err := t.listContentsWithAddition(task, row.id)
 			if err != nil {
 				return err
-			} else if found {
+			}
+			for _, content := range contents {
+				if earlier, isChanged := changed[content.ID]; isChanged {
+					content = earlier
+				}
 				edited := content.WithoutRulePins()
 				edited.WithdrawTaskAddition(task.GetOwner(), added)
-				changed = append(changed, t.RestoreRulePins(edited, content))
+				changed[content.ID] = t.RestoreRulePins(edited, content)
 			}
 		}
 	}
-	switch err := t.WritePolicies(changed); {
+	compareIDs := func(a, b replication.Content) int { return cmp.Compare(a.ID, b.ID) }
+	switch err := t.WritePolicies(slices.SortedFunc(maps.Values(changed), compareIDs)); {
 	case err != nil:
 		return err
 	case hasMore:
@@ -309,4 +316,24 @@ func (t *Transaction) forgetTaskContents(task *pb.TaskRecord) error {
 	default:
 		return t.closeTask(task)
 	}
+}
+
+// listContentsWithAddition returns the content of a task's row unless it has been purged. If that has been overwritten,
+// it also returns the later file at its path, which has inherited the addition, unless the task has a row for that too.
+func (r *Reader) listContentsWithAddition(task *pb.TaskRecord, id exnode.ContentID) ([]replication.Content, error) {
+	content, found, err := r.GetContent(id)
+	if !found {
+		return nil, err
+	}
+	item, _, err := r.FindTrashItemOf(content)
+	if err != nil || !item.Overwritten {
+		return []replication.Content{content}, err
+	}
+	entry, _, entryErr := r.GetEntry(item.Entry.Path)
+	hasRow, err := r.Rows.HasRow(encodeTaskContentKey(task.GetId(), entry.Content))
+	if err := cmp.Or(entryErr, err); err != nil || hasRow || entry.Content < id { // the row of a lower ID may have been deleted already
+		return []replication.Content{content}, err
+	}
+	successor, err := r.RequireContent(entry.Content)
+	return []replication.Content{content, successor}, err
 }

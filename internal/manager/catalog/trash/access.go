@@ -177,7 +177,7 @@ func (r *Reader) RequireRemovedContent(access *namespace.Access, id exnode.Conte
 }
 
 func (r *Reader) mayReadInTrash(access *namespace.Access, content replication.Content) (bool, error) {
-	item, found, err := r.findTrashItemOf(content)
+	item, found, err := r.FindTrashItemOf(content)
 	if !found {
 		return false, err
 	}
@@ -195,7 +195,7 @@ func (r *Reader) DescribeContent(access *namespace.Access, content replication.C
 		return "", err
 	}
 	if !isLive {
-		item, found, err := r.findTrashItemOf(content)
+		item, found, err := r.FindTrashItemOf(content)
 		if found {
 			found, err = r.MayRestore(access, item)
 		}

@@ -80,8 +80,8 @@ func (r *Reader) selectDescendant(item Item, relativePath string) (_ Item, found
 	return item, found, err
 }
 
-// findTrashItemOf returns the part of an item that has a content.
-func (r *Reader) findTrashItemOf(content replication.Content) (Item, bool, error) {
+// FindTrashItemOf returns the part of an item that has a content.
+func (r *Reader) FindTrashItemOf(content replication.Content) (Item, bool, error) {
 	top, parentPath, err := r.GetDirectoryPath(content.Directory)
 	if top != core.TrashDirectory {
 		return Item{}, false, err

@@ -247,7 +247,7 @@ func (t *Transaction) DeleteExpiredFile(content replication.Content) error {
 		err = t.RecordRemoval(entry, "")
 	} else if top == core.TrashDirectory && !t.PredatesFormat(4) {
 		var part Item
-		if part, found, err = t.findTrashItemOf(content); found {
+		if part, found, err = t.FindTrashItemOf(content); found {
 			t.recordLostPart(part)
 		}
 	}
