@@ -136,11 +136,12 @@ func decodeSummary(message *pb.Summary) Summary {
 
 // setNonzero sets a value of a map, which may be nil, and which has no zero values.
 func setNonzero[M ~map[K]V, K, V comparable](values *M, key K, value V) {
-	if value == *new(V) {
+	switch {
+	case value == *new(V):
 		delete(*values, key)
-	} else if *values == nil {
+	case *values == nil:
 		*values = M{key: value}
-	} else {
+	default:
 		(*values)[key] = value
 	}
 }

@@ -52,10 +52,7 @@ func (r *Reclaimer) purgeForSpace(ctx context.Context, current *plan.Snapshot, r
 			needs = append(needs, listCopyNeeds(result.Shortages, r.sumPendingBytes(result.Space))...)
 		}
 	}
-	uploadNeeds, err := r.listUploadNeeds(current)
-	if err != nil {
-		return err
-	}
+	uploadNeeds := r.listUploadNeeds(current)
 	items, isExhausted, err := selectTrash(current, append(needs, uploadNeeds...), delayedSites)
 	if isExhausted {
 		r.nextSearchAt = time.Now().Add(searchPauseFactor * time.Since(startedAt))

@@ -27,7 +27,7 @@ type uploadStall struct {
 type uploadStalls map[catalog.UploadID]uploadStall
 
 // countBytesInFlight returns the most that the open uploads can have stored and not registered, before replication.
-func (s *uploadStalls) countBytesInFlight(view *catalog.View, isBlocked bool) (byteCount int64, _ error) {
+func (s *uploadStalls) countBytesInFlight(view *catalog.View, isBlocked bool) (byteCount int64) {
 	previous := *s
 	*s = uploadStalls{}
 	for upload := range view.ScanActiveUploads() {
@@ -44,11 +44,11 @@ func (s *uploadStalls) countBytesInFlight(view *catalog.View, isBlocked bool) (b
 			byteCount += max(0, upload.RemainingBytes-max(0, progress.GetTotalBytes()-progress.GetDoneBytes()))
 		}
 	}
-	return byteCount, nil
+	return byteCount
 }
 
 // listUploadNeeds returns the needs of the open uploads. Some may be met already.
-func (r *Reclaimer) listUploadNeeds(current *plan.Snapshot) (needs []spaceNeed, _ error) {
+func (r *Reclaimer) listUploadNeeds(current *plan.Snapshot) (needs []spaceNeed) {
 	pool := current.View.ReadPoolWithTrash(current.Resolver.EstimateSpace(current.View))
 	pending, unlisted := r.sumPendingBytes(current.Space), SiteBytes{}
 	for index, site := range pool.Sites {
@@ -59,7 +59,7 @@ func (r *Reclaimer) listUploadNeeds(current *plan.Snapshot) (needs []spaceNeed, 
 		}
 	}
 	isBlocked := hasBlockedUpload(pool)
-	bytesInFlight, err := r.stalls.countBytesInFlight(current.View, isBlocked && len(r.purges) == 0)
+	bytesInFlight := r.stalls.countBytesInFlight(current.View, isBlocked && len(r.purges) == 0)
 	for index, site := range pool.Sites {
 		creditBytes := min(unlisted[site.Site], bytesInFlight)
 		if creditBytes >= pool.Reserved.CountBytes() { // no extent is left to need the slack
@@ -79,7 +79,7 @@ func (r *Reclaimer) listUploadNeeds(current *plan.Snapshot) (needs []spaceNeed, 
 			purged.Sites[index].FreeBytes = max(site.FreeBytes, site.SlackBytes) + pending[site.Site] + freed[site.Site]
 		}
 		return purged.CountMissingUploadBytes()
-	}), err
+	})
 }
 
 // hasBlockedUpload reports whether too few sites can take an extent of some open upload.
