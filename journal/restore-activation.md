@@ -23,7 +23,7 @@ Both commands now only stage the catalog. The running manager starts the epoch o
 | Revocations that arrive late | Repeated during the hold, on the word of two sites. A depot's needs most sites, or two lenders could make the pool give up every replica | Suspending on the word of one: a single lender could lock out any user |
 | Replaced managers while their successor is down | They keep refusing, because depots report an epoch that they have promised and then heard of | Any stored epoch: a cluster that an earlier release left at a lower epoch would stop at its upgrade |
 
-The plan was to delete the rules for abandoned rebuilds in `consensus/superseded.go` as well. They stay: `--force` without a majority still chooses an epoch that no depot knows of,
+The plan was to delete the rules for abandoned rebuilds in `consensus/replacedgroups.go` as well. They stay: `--force` without a majority still chooses an epoch that no depot knows of,
 and without those rules its manager would replace a later, working catalog when it returns. So this change adds code.
 
 Giving up became simple. A staged recovery has changed nothing, and a staged restore only this manager's copy, so deleting `rebuild.json` lets the manager rejoin.

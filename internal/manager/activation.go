@@ -102,7 +102,7 @@ func (m *manager) tryActivation(ctx context.Context, config Config, staged *stag
 	// Promises are requested only from a majority, so that a long wait uses up no epochs.
 	if records.hasMajority(func(record depotRecord) bool { return record.err == nil }) {
 		promise.Epoch = decision.Epoch
-		records = records.repeatQuery(ctx, config.Dialer, &pb.ListKnownManagersRequest{Promise: promise})
+		records = records.repeatQuery(ctx, config.Dialer, depotRecordTimeout, &pb.ListKnownManagersRequest{Promise: promise})
 	}
 	hasPromised := func(record depotRecord) bool { return proto.Equal(record.GetPromise(), promise) }
 	switch reason := records.describeShortage(hasPromised); {
@@ -130,8 +130,9 @@ func (m *manager) listUnrevokedDepots() []catalog.Depot {
 }
 
 // startEpoch runs once the components have stopped. After a crash before its end, the next start activates again.
-func (a *activation) startEpoch(config Config, store *catalog.Store) error {
-	if err := consensus.StartEpoch(config.buildConsensusConfig(store, nil), a.Rebuild); err != nil {
+func (a *activation) startEpoch(config Config, stored *storage) error {
+	store := stored.store
+	if err := consensus.StartEpoch(config.buildConsensusConfig(stored.files, store, nil), a.Rebuild); err != nil {
 		return err
 	}
 	revocations, err := store.CompleteActivation(config.newRevocationCommand(a.revokedNames))

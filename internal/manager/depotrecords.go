@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +16,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/survey"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -43,29 +43,20 @@ func queryDepotRecords(
 	for _, depot := range depots {
 		records = append(records, depotRecord{depot: depot})
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return records.repeatQuery(ctx, dialer, request)
+	return records.repeatQuery(ctx, dialer, min(timeout, depotRecordTimeout), request)
 }
 
 // repeatQuery sends request to each depot whose record has no error.
-func (r depotRecords) repeatQuery(ctx context.Context, dialer transport.Dialer, request *pb.ListKnownManagersRequest) depotRecords {
-	ctx, cancel := context.WithTimeout(ctx, depotRecordTimeout)
-	defer cancel()
+func (r depotRecords) repeatQuery(ctx context.Context, dialer transport.Dialer, timeout time.Duration, request *pb.ListKnownManagersRequest) depotRecords {
 	dialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
-	client, records := dialer.NewClient(identity.RoleDepot), slices.Clone(r)
+	client := dialer.NewClient(identity.RoleDepot)
 	defer client.CloseIdleConnections()
-	var requests sync.WaitGroup
-	for index := range records {
-		if record := &records[index]; record.err == nil {
-			requests.Go(func() {
-				service := directory.NewManagerListClient(client, record.depot.Address)
-				record.ListKnownManagersResponse, record.err = service.ListKnownManagers(ctx, request)
-			})
+	return survey.QueryEach(ctx, r, timeout, func(ctx context.Context, record depotRecord) depotRecord {
+		if record.err == nil {
+			record.ListKnownManagersResponse, record.err = directory.NewManagerListClient(client, record.depot.Address).ListKnownManagers(ctx, request)
 		}
-	}
-	requests.Wait()
-	return records
+		return record
+	})
 }
 
 func isRevocationError(err error) bool { return connect.CodeOf(err) == connect.CodeUnauthenticated }
@@ -95,16 +86,16 @@ func (r depotRecords) groupBySite() (sites []depotRecords) {
 	return sites
 }
 
-// holdsForMajority reports whether condition holds for over half of items, or for half of them including the first.
+// isTrueForMajority reports whether condition holds for over half of items, or for half of them including the first.
 // Any two such sets intersect. It is true for no items.
-func holdsForMajority[T any](items []T, condition func(T) bool) bool {
+func isTrueForMajority[T any](items []T, condition func(T) bool) bool {
 	count := len(items) - len(slices.DeleteFunc(slices.Clone(items), condition))
 	return len(items) == 0 || 2*count > len(items) || 2*count == len(items) && condition(items[0])
 }
 
 // hasMajority reports whether condition holds for a majority of the depots at each of a majority of the sites.
 func (r depotRecords) hasMajority(condition func(depotRecord) bool) bool {
-	return holdsForMajority(r.groupBySite(), func(site depotRecords) bool { return holdsForMajority(site, condition) })
+	return isTrueForMajority(r.groupBySite(), func(site depotRecords) bool { return isTrueForMajority(site, condition) })
 }
 
 // describeShortage names what hasMajority lacks, if hasPromised is its condition.
@@ -112,7 +103,7 @@ func (r depotRecords) describeShortage(hasPromised func(depotRecord) bool) strin
 	sites, cause := r.groupBySite(), errors.New("a depot may need an upgrade")
 	var missing []exnode.Site
 	for _, site := range sites {
-		if !holdsForMajority(site, func(record depotRecord) bool { return hasPromised(record) || record.GetPromise() != nil }) {
+		if !isTrueForMajority(site, func(record depotRecord) bool { return hasPromised(record) || record.GetPromise() != nil }) {
 			missing = append(missing, site[0].depot.Site)
 		}
 	}

@@ -65,7 +65,7 @@ func (m *manager) getComparisonInterval() time.Duration {
 func findMajorityCheckpoint(own *pb.GetGroupStatusResponse, replies []survey.Reply) *pb.CatalogCheckpoint {
 	voters := collectVoterStatuses(own, replies)
 	for _, checkpoint := range own.GetCheckpoints() {
-		if 2*len(listDigestHolders(voters, checkpoint.GetRevision())[checkpoint.GetDigest()]) > len(voters) {
+		if 2*len(groupNamesByDigest(voters, checkpoint.GetRevision())[checkpoint.GetDigest()]) > len(voters) {
 			return checkpoint
 		}
 	}
@@ -78,13 +78,13 @@ func findMajorityCheckpoint(own *pb.GetGroupStatusResponse, replies []survey.Rep
 func compareDigests(own *pb.GetGroupStatusResponse, replies []survey.Reply) (err error) {
 	voters := collectVoterStatuses(own, replies)
 	for _, checkpoint := range own.GetCheckpoints() {
-		holders := listDigestHolders(voters, checkpoint.GetRevision())
-		for digest, names := range holders {
+		namesByDigest := groupNamesByDigest(voters, checkpoint.GetRevision())
+		for digest, names := range namesByDigest {
 			switch {
 			case digest == checkpoint.GetDigest():
 			case 2*len(names) > len(voters):
 				return fmt.Errorf("%w: at revision %d the catalog differs from that of %v", failstop.ErrDamaged, checkpoint.GetRevision(), names)
-			case 2*len(holders[checkpoint.GetDigest()]) <= len(voters):
+			case 2*len(namesByDigest[checkpoint.GetDigest()]) <= len(voters):
 				err = fmt.Errorf("at revision %d the catalog differs from that of %v, and neither has a majority", checkpoint.GetRevision(), names)
 			}
 		}
@@ -109,15 +109,15 @@ func collectVoterStatuses(own *pb.GetGroupStatusResponse, replies []survey.Reply
 	return voters
 }
 
-// listDigestHolders groups the names in statuses by their digest at revision.
-func listDigestHolders(statuses map[string]*pb.GetGroupStatusResponse, revision uint64) map[uint64][]string {
-	holders := map[uint64][]string{}
+// groupNamesByDigest groups the names in statuses by their digest at revision.
+func groupNamesByDigest(statuses map[string]*pb.GetGroupStatusResponse, revision uint64) map[uint64][]string {
+	namesByDigest := map[uint64][]string{}
 	for name, status := range statuses {
 		for _, checkpoint := range status.GetCheckpoints() {
 			if checkpoint.GetRevision() == revision {
-				holders[checkpoint.GetDigest()] = append(holders[checkpoint.GetDigest()], name)
+				namesByDigest[checkpoint.GetDigest()] = append(namesByDigest[checkpoint.GetDigest()], name)
 			}
 		}
 	}
-	return holders
+	return namesByDigest
 }

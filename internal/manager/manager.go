@@ -58,8 +58,7 @@ type Config struct {
 	SaveAdminLogin func(admin identity.Identity) error
 
 	fault  failstop.Fault
-	files  *failstop.Monitor // nil for a stopped manager
-	logger *slog.Logger      // of the consensus node; nil selects slog.Default()
+	logger *slog.Logger // of the consensus node; nil selects slog.Default()
 }
 
 // manager is the set of running components.
@@ -107,7 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	config.handleFault(err)
 	m.requests.Lock() // never unlocked: no request may open a view from here on
 	if activated, isActivated := errors.AsType[*activation](err); isActivated {
-		if err := errors.Join(activated.startEpoch(config, m.store), m.store.Close()); err != nil {
+		if err := errors.Join(activated.startEpoch(config, m.storage), m.store.Close()); err != nil {
 			return err
 		}
 		return ErrActivated

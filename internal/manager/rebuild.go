@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -108,18 +109,18 @@ func (o RebuildOptions) planRebuild(
 	if err := staged.checkNoBetterCopy(replies); err != nil {
 		return nil, fmt.Errorf("%w; nothing was changed. Use that catalog, or pass --force to replace it", err)
 	}
-	holder := best.GetName()
+	catalogOwner := best.GetName()
 	if best.GetAppliedIndex() == 0 {
-		holder = ""
+		catalogOwner = ""
 	}
 	if store.AppliedIndex() > 0 && !previous.isRestore() {
-		holder = node.Self.Name
+		catalogOwner = node.Self.Name
 	}
 	switch {
-	case o.Backup == nil || holder == "":
+	case o.Backup == nil || catalogOwner == "":
 		return staged, ctx.Err()
 	case !o.Force:
-		return nil, fmt.Errorf(`%s still has a catalog; run "depotfs manager recover" there, or pass --force to replace it`, holder)
+		return nil, fmt.Errorf(`%s still has a catalog; run "depotfs manager recover" there, or pass --force to replace it`, catalogOwner)
 	default:
 		return staged, cmp.Or(ctx.Err(), backup.checkSharesDepot(ownDepots))
 	}
@@ -138,4 +139,47 @@ func (r *stagedRebuild) surveyManagers(ctx context.Context, config Config, recor
 	}
 	r.adoptNewerMembers(replies)
 	return replies
+}
+
+// backupSummary is what a backup says about the cluster that wrote it.
+type backupSummary struct {
+	groupclient.BackupHeader
+	depots       []catalog.Depot
+	revokedNames []string
+	snapshot     io.Reader
+}
+
+// readBackupSummary refuses another cluster's backup. That catalog would replace
+// every manager's, and the leases of all of this cluster's files would end.
+func readBackupSummary(backup io.ReadSeeker, ownCluster groupclient.ClusterID) (summary backupSummary, err error) {
+	if _, err = backup.Seek(0, io.SeekStart); err != nil {
+		return summary, err
+	}
+	source := bufio.NewReaderSize(backup, groupclient.MaxBackupHeaderBytes)
+	if summary.BackupHeader, err = groupclient.ReadBackupHeader(source); err != nil {
+		return summary, err
+	}
+	if summary.Cluster != "" && summary.Cluster != ownCluster {
+		return summary, fmt.Errorf("the backup is of another cluster (%.32q, expected %q); nothing was changed", summary.Cluster, ownCluster)
+	}
+	if summary.depots, summary.revokedNames, err = catalog.ListSnapshotDepots(source); err != nil {
+		return summary, err
+	}
+	if _, err = backup.Seek(0, io.SeekStart); err != nil {
+		return summary, err
+	}
+	source.Reset(backup)
+	summary.snapshot = source
+	_, err = groupclient.ReadBackupHeader(source)
+	return summary, err
+}
+
+// checkSharesDepot lets a backup of version 1, which does not name its cluster, replace
+// an existing catalog only if it shares a depot, whose ID is random, with ownDepots.
+func (s backupSummary) checkSharesDepot(ownDepots *catalog.DepotTable) error {
+	if s.Cluster == "" && !slices.ContainsFunc(s.depots, func(depot catalog.Depot) bool { _, isKnown := ownDepots.GetByID(depot.ID); return isKnown }) {
+		return errors.New("the backup may be of another cluster: it has version 1, which names no cluster, and this manager knows none of its depots; " +
+			"nothing was changed. If it is this cluster's, restore it on a manager that still has its catalog")
+	}
+	return nil
 }

@@ -39,25 +39,20 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	}
 	small, batched := transport.NewHandlerOptions(maxRequestBytes), transport.NewHandlerOptions(maxBatchRequestBytes)
 
+	// A manager with a replaced catalog still reports its own status.
 	guardCatalog := func(pattern string, handler http.Handler) (string, http.Handler) {
-		return pattern, m.refuseIfSuperseded(handler)
-	}
-	mountForUsers := func(pattern string, handler http.Handler) {
-		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.refuseWhileUnusable(m.referrer.ReferClients(handler)))
-	}
-	fileService := &fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Activity: m.activity, Stopping: stopping}
-	filesPath, files := pbconnect.NewFileServiceHandler(fileService, batched)
-	mountForUsers(filesPath, files)
-	const maintenancePath = "/" + pbconnect.MaintenanceServiceName + "/"
-	for removedPath, use := range map[string]string{
-		filesPath + "ListChanges": "get --follow", maintenancePath + "ChangePolicy": "augment and trim",
-		maintenancePath + "GetDrainProgress": "waiting for a drain",
-	} {
-		mux.HandleFunc(removedPath, func(writer http.ResponseWriter, request *http.Request) {
-			err := fmt.Errorf("this client is too old for %s; upgrade it to the managers' release", use)
-			transport.WriteError(writer, request, connect.NewError(connect.CodeUnimplemented, err))
+		return pattern, transport.RefuseIf(handler, func(request *http.Request) error {
+			if request.URL.Path == pbconnect.GroupServiceGetGroupStatusProcedure {
+				return nil
+			}
+			return m.checkNotReplaced()
 		})
 	}
+	mountForUsers := func(pattern string, handler http.Handler) {
+		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, transport.RefuseIf(handler, m.checkServable))
+	}
+	fileService := &fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Activity: m.activity, Stopping: stopping}
+	mountForUsers(pbconnect.NewFileServiceHandler(fileService, batched))
 	mountForUsers(pbconnect.NewUploadServiceHandler(m.uploads, batched))
 	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
 	mountForUsers(pbconnect.NewRuleServiceHandler(m.maintenance, small))
@@ -90,7 +85,7 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	mountFor(identity.RoleAdmin)("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	mountFor(identity.RoleAdmin)("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	mountForAnyone(guardCatalog(pbconnect.NewEnrollmentServiceHandler(m.access, transport.NewHandlerOptions(transport.MaxAnonymousRPCBytes))))
-	mountForAnyone("GET /readyz", m.referrer.ReferClients(http.HandlerFunc(m.serveReadiness)))
+	mountForAnyone("GET /readyz", http.HandlerFunc(m.serveReadiness))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	return mux
 }
@@ -123,4 +118,20 @@ func (m *manager) getMinLease() time.Duration {
 		return 0 // an empty catalog has only the default settings
 	}
 	return view.Settings().MinLease
+}
+
+// announceGroup names the managers and their leader in each response to a user or node of the cluster.
+func (m *manager) announceGroup(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		status, role := m.node.Status(), transport.GetPeer(request.Context()).Role
+		for _, member := range status.Members {
+			if role != "" && member.Name == status.Leader {
+				writer.Header().Set(transport.LeaderHeader, member.Address)
+			}
+			if role != "" && !role.IsNode() { // a depot learns them from its heartbeats
+				writer.Header().Add(transport.MemberHeader, member.Address+" "+string(member.Site))
+			}
+		}
+		handler.ServeHTTP(writer, request)
+	})
 }

@@ -52,9 +52,8 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 		return nil, err
 	}
 	leases := lease.NewTable()
-	config.files = &failstop.Monitor{FS: failstop.WaitForDescriptors(vfs.Default)}
-	config.protectDataDirectory()
-	storeConfig := renewal.AttachLeaseTable(leases, config.buildStoreConfig(registerer))
+	files := config.prepareDataDirectory()
+	storeConfig := renewal.AttachLeaseTable(leases, config.buildStoreConfig(files, registerer))
 	recorder := activity.NewRecorder()
 	storeConfig.OnOwnCommand = recorder.RecordCommand
 	store, err := catalog.OpenStore(storeConfig)
@@ -66,9 +65,9 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 	if err != nil {
 		return nil, addRecoveryHint(err, config)
 	}
-	disk, nodeConfig := diskspace.NewMonitor(config.DataDirectory, registerer), config.buildConsensusConfig(store, registerer)
+	disk, nodeConfig := diskspace.NewMonitor(config.DataDirectory, registerer), config.buildConsensusConfig(files, store, registerer)
 	nodeConfig.GetDiskState = func() pb.DiskState { return disk.GetUsage().GetState() }
-	nodeConfig.HasStalledRead = func() bool { return config.files.CheckReads() != nil }
+	nodeConfig.HasStalledRead = func() bool { return files.CheckReads() != nil }
 	nodeConfig.IsLoading = store.IsVerifying
 	nodeConfig.StagedMembership = staged.describeGroup(nodeConfig.Self)
 	node, err := consensus.Open(nodeConfig)
@@ -76,27 +75,43 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 		return nil, errors.Join(addRecoveryHint(err, config), store.Close())
 	}
 	stored := &storage{activity: recorder, store: store, node: node, catalog: catalog.New(store, node), leases: leases, disk: disk, staged: staged}
-	stored.fault, stored.files = config.fault, config.files
+	stored.fault, stored.files = config.fault, files
 	stored.catalog.GuardDiskSpace(func() error { return cmp.Or(stored.checkNoDeletion(), node.CheckDiskSpace()) })
 	return stored, nil
 }
 
-// newFileSystem returns the file system of the catalog and the log. No access to a full or broken disk returns.
-func (c Config) newFileSystem() vfs.FS {
-	if c.fault.Kind != "" {
-		return failstop.WithoutLocks(vfs.Default)
-	}
-	return failstop.WrapFileSystem(cmp.Or(c.files, &failstop.Monitor{FS: vfs.Default}), func(err error) {
+// prepareDataDirectory returns the monitor of its files, and closes the catalog and the log, which have every replica's keys, to other local accounts.
+// The operator may have created DataDirectory with any mode. A failure is only logged, because a manager must renew leases from a read-only disk too.
+func (c Config) prepareDataDirectory() *failstop.Monitor {
+	files := &failstop.Monitor{FS: vfs.Default, Exit: func(err error) {
 		c.handleFault(err)
 		slog.Error("the data directory cannot be read or written; free space or repair the disk", "directory", c.DataDirectory, "error", err.Error())
 		os.Exit(1)
-	})
+	}}
+	if c.fault.Kind != "" {
+		return files
+	}
+	for _, name := range []string{catalogDirectory, logDirectory} {
+		path := filepath.Join(c.DataDirectory, name)
+		if err := cmp.Or(os.MkdirAll(path, 0o700), os.Chmod(path, 0o700)); err != nil {
+			slog.Error("cannot give the directory mode 0700", "directory", path, "error", err)
+		}
+	}
+	return files
 }
 
-func (c Config) buildStoreConfig(registerer prometheus.Registerer) catalog.StoreConfig {
+// selectFileSystem returns the file system of the catalog and the log. No access to a full or broken disk returns.
+func (c Config) selectFileSystem(files *failstop.Monitor) vfs.FS {
+	if c.fault.Kind != "" {
+		return failstop.WithoutLocks(vfs.Default)
+	}
+	return files
+}
+
+func (c Config) buildStoreConfig(files *failstop.Monitor, registerer prometheus.Registerer) catalog.StoreConfig {
 	return catalog.StoreConfig{
 		Directory:              filepath.Join(c.DataDirectory, catalogDirectory),
-		FileSystem:             c.newFileSystem(),
+		FileSystem:             c.selectFileSystem(files),
 		ReadOnly:               c.fault.Kind != "",
 		OnCorruption:           c.handleFault,
 		Registerer:             registerer,
@@ -109,12 +124,12 @@ func addRecoveryHint(openErr error, config Config) error {
 	return fmt.Errorf("%w; if %s is damaged and other managers are running, move it aside, and this manager will copy their catalog", openErr, config.DataDirectory)
 }
 
-func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus.Registerer) consensus.Config {
+func (c Config) buildConsensusConfig(files *failstop.Monitor, store *catalog.Store, registerer prometheus.Registerer) consensus.Config {
 	self := c.Dialer.Credentials.Identity
 	return consensus.Config{
 		Self:           consensus.Member{Name: self.Name, Site: self.Site, Address: c.Address},
 		Directory:      filepath.Join(c.DataDirectory, logDirectory),
-		LogFileSystem:  c.newFileSystem(),
+		LogFileSystem:  c.selectFileSystem(files),
 		StorageFault:   c.fault.String(),
 		OnCorruption:   c.handleFault,
 		MembershipPath: c.MembershipPath,
@@ -133,14 +148,14 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 
 // withStoppedManager runs an offline operation on the data directory of a manager that is not running.
 func withStoppedManager(config Config, ignoreDigest bool, operation func(consensus.Config, *catalog.Store) error) error {
-	config.protectDataDirectory()
-	storeConfig := config.buildStoreConfig(nil)
+	files := config.prepareDataDirectory()
+	storeConfig := config.buildStoreConfig(files, nil)
 	storeConfig.IgnoreDigest = ignoreDigest
 	store, err := catalog.OpenStore(storeConfig)
 	if err != nil {
 		return err
 	}
-	return errors.Join(operation(config.buildConsensusConfig(store, nil), store), store.Close())
+	return errors.Join(operation(config.buildConsensusConfig(files, store, nil), store), store.Close())
 }
 
 // Bootstrap creates the catalog of a new cluster, with this manager as its only

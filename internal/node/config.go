@@ -6,17 +6,25 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
@@ -121,7 +129,19 @@ func (d Directory) LoadConfig() (Config, error) {
 // SaveConfig replaces node.json, and makes every file of the node directory durable.
 func (d Directory) SaveConfig(config Config) error {
 	config.Version = formatVersion
-	return errors.Join(jsonfile.Write(d.resolvePath(configFile), config), platform.SyncDirectory(string(d)))
+	return d.saveRecord(configFile, config)
+}
+
+// loadRecord leaves record unchanged if the file is absent.
+func (d Directory) loadRecord(fileName string, record any) error {
+	if err := jsonfile.ReadVersioned(d.resolvePath(fileName), formatVersion, record); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (d Directory) saveRecord(fileName string, record any) error {
+	return errors.Join(jsonfile.Write(d.resolvePath(fileName), record), platform.SyncDirectory(string(d)))
 }
 
 // CredentialsPath returns the path of the node's key and certificates.
@@ -140,4 +160,43 @@ func (d Directory) resolvePath(path string) string {
 
 func (d Directory) writeSecret(name string, data []byte) error {
 	return atomicfile.WritePrivate(d.resolvePath(name), data)
+}
+
+const configRetryInterval = 10 * time.Second
+
+// MayRunUnsaved reports whether a node may run with config although saveErr kept that from replacing stored.
+// A lower capacity is how a lender empties a full disk. Nothing but limits may differ, since a restart would undo the change.
+func MayRunUnsaved(stored, config Config, saveErr error) bool {
+	stored.Capacity, stored.MaxLease, stored.MaxRate = config.Capacity, config.MaxLease, config.MaxRate
+	return stored == config && (errors.Is(saveErr, syscall.ENOSPC) || errors.Is(saveErr, syscall.EDQUOT))
+}
+
+// RetrySaveConfig calls SaveConfig until it succeeds or ctx ends.
+func (d Directory) RetrySaveConfig(ctx context.Context, config Config, logger *slog.Logger) {
+	logger.Warn("the disk is full, so the changed flags are stored only once it has space", "file", d.resolvePath(configFile))
+	for wait.Sleep(ctx, configRetryInterval) == nil {
+		if d.SaveConfig(config) == nil {
+			return
+		}
+	}
+}
+
+// CheckFileOwner fails if this process is root and would leave private files that the node's own account cannot open.
+// It examines a new file, because some file systems give root's files another owner.
+func (d Directory) CheckFileOwner() error {
+	var config, created unix.Stat_t
+	if err := unix.Stat(d.resolvePath(configFile), &config); err != nil || os.Geteuid() != 0 || config.Uid == 0 {
+		return err
+	}
+	file, err := os.CreateTemp(string(d), ".owner-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if err := unix.Fstat(int(file.Fd()), &created); err != nil || created.Uid == config.Uid {
+		return err
+	}
+	return fmt.Errorf(`%s belongs to user ID %d, who could not open the files that root writes; run this command with "sudo -u '#%[2]d'", `+
+		`or first give the directory to the account that will run the node, with "chown -R"`, d.resolvePath(configFile), config.Uid)
 }

@@ -3,15 +3,14 @@ package node
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot"
 	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/store"
 )
@@ -31,18 +30,11 @@ type diskRecord struct {
 	MountPoint    string         `json:"mount_point,omitempty"` // empty if it is the node directory's
 }
 
-// loadDiskRecord returns a zero record before the first start.
-func (d Directory) loadDiskRecord() (record diskRecord, err error) {
-	if err = jsonfile.ReadVersioned(d.resolvePath(diskRecordFile), formatVersion, &record); errors.Is(err, fs.ErrNotExist) {
-		return diskRecord{}, nil
-	}
-	return record, err
-}
-
 // waitForDisk blocks while the depot's data is not there and the file system that held it is not mounted.
 // An empty directory on a mounted file system, or another data_dir, becomes a new depot without a wait.
 func (d Directory) waitForDisk(ctx context.Context, config Config, logger *slog.Logger) error {
-	record, err := d.loadDiskRecord()
+	var record diskRecord
+	err := d.loadRecord(diskRecordFile, &record)
 	dataDirectory, pathErr := platform.MakeAbsolute(d.resolveDataDirectory(config))
 	if err := errors.Join(err, pathErr); err != nil || record.MountPoint == "" || record.DataDirectory != dataDirectory {
 		return err
@@ -67,7 +59,8 @@ func (d Directory) waitForDisk(ctx context.Context, config Config, logger *slog.
 
 // updateDiskRecord stores where the depot that has just opened keeps its data, and logs a change of its ID.
 func (n *runningNode) updateDiskRecord(id exnode.DepotID) error {
-	previous, err := n.directory.loadDiskRecord()
+	var previous diskRecord
+	err := n.directory.loadRecord(diskRecordFile, &previous)
 	dataDirectory, pathErr := platform.MakeAbsolute(n.directory.resolveDataDirectory(n.config))
 	if err := errors.Join(err, pathErr); err != nil {
 		return err
@@ -88,7 +81,7 @@ func (n *runningNode) updateDiskRecord(id exnode.DepotID) error {
 	if record == previous {
 		return nil
 	}
-	return errors.Join(jsonfile.Write(n.directory.resolvePath(diskRecordFile), record), platform.SyncDirectory(string(n.directory)))
+	return n.directory.saveRecord(diskRecordFile, record)
 }
 
 // findMountPoint returns the highest directory above path, or path itself, that is on the same device.
@@ -108,4 +101,26 @@ func findMountPoint(path string) (string, error) {
 		}
 	}
 	return path, nil
+}
+
+const (
+	excessPollInterval = time.Second
+	excessLogInterval  = time.Minute
+)
+
+// logExcess tells a lender who has lowered the capacity how much has yet to move, and when all has.
+func logExcess(ctx context.Context, server *depot.Server, logger *slog.Logger) {
+	var loggedAt time.Time
+	for status := server.GetStatus(); status.UsedBytes > status.CapacityBytes; status = server.GetStatus() {
+		if time.Since(loggedAt) >= excessLogInterval {
+			logger.Warn("the depot holds more than its capacity; the managers move the excess if other depots have room", "excess_bytes", status.UsedBytes-status.CapacityBytes)
+			loggedAt = time.Now()
+		}
+		if wait.Sleep(ctx, excessPollInterval) != nil {
+			return
+		}
+	}
+	if !loggedAt.IsZero() {
+		logger.Info("the depot is within its capacity again")
+	}
 }

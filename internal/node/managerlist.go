@@ -3,9 +3,8 @@ package node
 import (
 	"context"
 	"errors"
-	"io/fs"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/jsonfile"
@@ -27,15 +26,9 @@ type epochRecord struct {
 	ActivationID string `json:"activation_id,omitempty"`
 }
 
-func (d Directory) loadEpochRecord(fileName string) (record epochRecord, err error) {
-	if err = jsonfile.ReadVersioned(d.resolvePath(fileName), formatVersion, &record); errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return record, err
-}
-
 func (d Directory) loadEpoch() (uint64, error) {
-	record, err := d.loadEpochRecord(epochFile)
+	var record epochRecord
+	err := d.loadRecord(epochFile, &record)
 	return record.Epoch, err
 }
 
@@ -92,7 +85,8 @@ func (s *managerListService) ListKnownManagers(
 func (s *managerListService) updatePromise(requested *pb.EpochPromise, heardEpoch uint64) (*pb.EpochPromise, error) {
 	s.promiseMutex.Lock()
 	defer s.promiseMutex.Unlock()
-	stored, err := s.directory.loadEpochRecord(promiseFile)
+	var stored epochRecord
+	err := s.directory.loadRecord(promiseFile, &stored)
 	if err == nil && requested.GetEpoch() > max(stored.Epoch, heardEpoch) {
 		stored = epochRecord{Version: formatVersion, Epoch: requested.GetEpoch(), ActivationID: requested.GetActivationId()}
 		err = jsonfile.Write(s.directory.resolvePath(promiseFile), stored)
@@ -104,15 +98,8 @@ func (s *managerListService) updatePromise(requested *pb.EpochPromise, heardEpoc
 }
 
 func (s *managerListService) hasReadyManager(ctx context.Context, addresses []string) bool {
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
-	defer cancel()
 	client := s.dialer.NewClient(identity.RoleManager)
 	defer client.CloseIdleConnections()
-	var isReady atomic.Bool
-	var probes sync.WaitGroup
-	for _, address := range addresses {
-		probes.Go(func() { isReady.CompareAndSwap(false, survey.IsReady(ctx, client, address)) })
-	}
-	probes.Wait()
-	return isReady.Load()
+	isReady := func(ctx context.Context, address string) bool { return survey.IsReady(ctx, client, address) }
+	return slices.Contains(survey.QueryEach(ctx, addresses, readinessTimeout, isReady), true)
 }

@@ -42,48 +42,52 @@ func (d Directory) Init(options InitOptions) error {
 	if err := d.prepareDirectories(options.Config); err != nil {
 		return err
 	}
-	authority, err := d.createAuthority()
+	if err := d.createAuthority(); err != nil {
+		return err
+	}
+	self, err := d.issueManagerCredentials(identity.Identity{Role: identity.RoleManager, Name: options.Name, Site: options.Site}, options.Config.Address)
 	if err != nil {
 		return err
 	}
-	host, err := identity.ParseHost(options.Config.Address)
-	if err != nil {
-		return err
-	}
-	self := identity.Identity{Role: identity.RoleManager, Name: options.Name, Site: options.Site}
-	bundle, err := authority.IssueCredentials(self, []string{host}, identity.CertificateValidity)
-	if err != nil {
-		return err
-	}
-	if err := d.writeSecret(credentialsFile, bundle); err != nil {
+	if err := d.writeSecret(credentialsFile, self.Bundle); err != nil {
 		return err
 	}
 	admin := identity.Identity{Role: identity.RoleAdmin, Name: firstAdminName, Site: options.Site}
-	membership := access.Membership{Managers: []managerclient.Manager{{Address: options.Config.Address, Site: options.Site}}}
-	if membership.Bundle, err = authority.IssueCredentials(admin, nil, identity.CertificateValidity); err != nil {
-		return err
-	}
 	if err := d.runOffline(options.Config, func(config manager.Config) error {
 		return manager.Bootstrap(config, catalog.Settings(options.Settings).Encode(), admin)
 	}); err != nil {
 		return err
 	}
-	if err := membership.SaveClientConfig(options.AdminConfigPath); err != nil {
+	if err := d.writeAdminConfig(options.AdminConfigPath, admin, options.Config); err != nil {
 		return err
 	}
 	return d.SaveConfig(options.Config)
 }
 
-func (d Directory) createAuthority() (*identity.Authority, error) {
+func (d Directory) createAuthority() error {
 	authority, err := identity.NewAuthority()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	encoded, err := authority.EncodePEM()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return authority, d.writeSecret(authorityFile, encoded)
+	return d.writeSecret(authorityFile, encoded)
+}
+
+// writeAdminConfig issues credentials for admin, and writes them to path with a client configuration that lists the manager in d.
+func (d Directory) writeAdminConfig(path string, admin identity.Identity, config Config) error {
+	self, selfErr := identity.LoadCredentials(d.CredentialsPath())
+	authority, err := d.LoadAuthority()
+	if err := cmp.Or(selfErr, err); err != nil {
+		return err
+	}
+	login := access.Membership{Managers: []managerclient.Manager{{Address: config.Address, Site: self.Identity.Site}}}
+	if login.Bundle, err = authority.IssueCredentials(admin, nil, identity.CertificateValidity); err != nil {
+		return err
+	}
+	return login.SaveClientConfig(path)
 }
 
 // JoinOptions describe a node that joins an existing cluster.
@@ -170,3 +174,31 @@ func (d Directory) prepareDirectories(config Config) error {
 }
 
 func isData(entry os.DirEntry) bool { return entry.Name() != "lost+found" }
+
+const maxReplicas = 16
+
+// Settings are fixed when a cluster is created.
+type Settings catalog.Settings
+
+// DefaultSettings suit depots whose maximum lease is one hour or more.
+var DefaultSettings = DeriveSettings(time.Hour)
+
+// DeriveSettings returns the default settings, scaled down if shortestMaxLease is under one hour.
+func DeriveSettings(shortestMaxLease time.Duration) Settings {
+	lease := min(shortestMaxLease, time.Hour)
+	return Settings{DefaultReplicas: catalog.DefaultSettings.DefaultReplicas, MinLease: (lease / 3).Truncate(100 * time.Millisecond), RepairWindow: 4 * lease}
+}
+
+// Validate checks the range of each setting.
+func (s Settings) Validate() error {
+	switch {
+	case s.DefaultReplicas < 1 || s.DefaultReplicas > maxReplicas:
+		return fmt.Errorf("replica count is %d, expected 1 to %d", s.DefaultReplicas, maxReplicas)
+	case s.MinLease < 100*time.Millisecond:
+		return fmt.Errorf("minimum lease is %v, expected at least 100ms", s.MinLease)
+	case s.RepairWindow < time.Second:
+		return fmt.Errorf("repair window is %v, expected at least 1s", s.RepairWindow)
+	default:
+		return nil
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/raft/v3"
 
 	"github.com/suvela/depotfs/internal/manager/consensus/raftlog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -147,3 +148,18 @@ func (c Config) openLogOrSubstitute() (*raftlog.Log, *pb.RaftCheckpoint, error) 
 
 // GetPolicy returns the cluster's current settings.
 func (n *Node) GetPolicy() Policy { return n.config.GetPolicy() }
+
+// libraryLogger routes the output of Raft and Pebble to slog. Their routine
+// messages have level debug, and everything else has level warn.
+type libraryLogger struct {
+	*raft.DefaultLogger
+	logger *slog.Logger
+}
+
+func newLibraryLogger(logger *slog.Logger) libraryLogger {
+	return libraryLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelWarn)}, logger}
+}
+
+func (l libraryLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}

@@ -57,7 +57,7 @@ type eventLoop struct {
 
 	leadership      leadership
 	lastLeaderTick  int
-	isImpaired      bool // see impairment.go
+	isImpaired      bool // see transfer.go
 	nextSlowLogTick int  // see resignIfLogIsSlow
 	election        electionTimer
 	leader          leaderState

@@ -14,12 +14,12 @@ import (
 func TestOpensOutlastABriefShortageOfDescriptors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var shortageEnd time.Time
-		retrying := WaitForDescriptors(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		retrying := &Monitor{Exit: func(error) {}, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind != errorfs.OpStat && time.Now().Before(shortageEnd) {
 				return syscall.EMFILE
 			}
 			return nil
-		})))
+		}))}
 		for _, open := range []func() (vfs.File, error){
 			func() (vfs.File, error) { return retrying.Create("log", vfs.WriteCategoryUnspecified) },
 			func() (vfs.File, error) { return retrying.ReuseForWrite("log", "next", vfs.WriteCategoryUnspecified) },

@@ -10,13 +10,12 @@ package failstop
 import (
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"slices"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS, syscall.ESTALE, syscall.ENOTCONN, syscall.ENODEV}
@@ -35,98 +34,25 @@ func IsDiskError(err error) bool {
 	return slices.ContainsFunc(diskErrors, func(errno syscall.Errno) bool { return errors.Is(err, errno) })
 }
 
-// WrapFileSystem returns inner, except that it calls exit with the error of any failed write or sync, or of
-// a read that failed because of the disk. exit must not return, and may be called from several goroutines.
-func WrapFileSystem(inner vfs.FS, exit func(error)) vfs.FS { return &fileSystem{FS: inner, exit: exit} }
+// ErrDamaged marks damage that Pebble's checksums do not report.
+var ErrDamaged = errors.New("damaged data")
 
-type fileSystem struct {
-	vfs.FS
-	exit func(error)
-}
+// IsDamage reports whether err means that stored data is damaged.
+func IsDamage(err error) bool { return errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err) }
 
-func (s *fileSystem) checkError(err error) error {
-	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
-		s.exit(fmt.Errorf("%w: %w", ErrUnwritable, err))
+// OpenDatabase is [pebble.Open], except that it returns [ErrDamaged] if a file of the database is missing or invalid.
+func OpenDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+	db, err := pebble.Open(directory, options)
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); err == nil || (isSystemError && errno != syscall.ENOENT) {
+		return db, err
 	}
-	return err
+	return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
-func (s *fileSystem) checkReadError(err error) error {
-	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !slices.Contains(harmlessReadErrors, errno) {
-		s.exit(fmt.Errorf("%w: %w", ErrUnreadable, err))
-	}
-	return err
-}
+// WithoutLocks returns inner, except that it creates no lock files. Pebble creates one even for
+// a read-only database, which a read-only disk refuses.
+func WithoutLocks(inner vfs.FS) vfs.FS { return locklessFileSystem{inner} }
 
-func (s *fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	inner, err := s.FS.Open(name, options...)
-	if err != nil {
-		return nil, s.checkReadError(err)
-	}
-	return &file{File: inner, owner: s}, nil
-}
+type locklessFileSystem struct{ vfs.FS }
 
-func (s *fileSystem) wrapFile(inner vfs.File, err error) (vfs.File, error) {
-	if errors.Is(err, fs.ErrNotExist) {
-		s.exit(fmt.Errorf("%w: %w", ErrDamaged, err))
-		return nil, err
-	} else if err != nil {
-		return nil, s.checkError(err)
-	}
-	return &file{File: inner, owner: s}, nil
-}
-
-func (s *fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return s.wrapFile(s.FS.Create(name, category))
-}
-
-func (s *fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return s.wrapFile(s.FS.ReuseForWrite(oldName, newName, category))
-}
-
-func (s *fileSystem) OpenDir(name string) (vfs.File, error) { return s.wrapFile(s.FS.OpenDir(name)) }
-
-func (s *fileSystem) Unwrap() vfs.FS { return s.FS }
-
-type file struct {
-	vfs.File
-	owner *fileSystem
-}
-
-func (f *file) Read(buffer []byte) (int, error) {
-	count, err := f.File.Read(buffer)
-	return count, f.owner.checkReadError(err)
-}
-
-func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := f.File.ReadAt(buffer, offset)
-	return count, f.owner.checkReadError(err)
-}
-
-func (f *file) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	return count, f.owner.checkError(err)
-}
-
-// Preallocate leaves a failure to Pebble, which tolerates it. On tmpfs it would only stall the log while a whole memtable's pages are zeroed.
-func (f *file) Preallocate(offset, length int64) error {
-	if platform.IsInMemory(f.Fd()) {
-		return nil
-	}
-	return f.File.Preallocate(offset, length)
-}
-
-func (f *file) Sync() error {
-	platform.DelaySync()
-	return f.owner.checkError(f.File.Sync())
-}
-
-func (f *file) SyncData() error {
-	platform.DelaySync()
-	return f.owner.checkError(f.File.SyncData())
-}
-
-func (f *file) SyncTo(length int64) (bool, error) {
-	isFullSync, err := f.File.SyncTo(length)
-	return isFullSync, f.owner.checkError(err)
-}
+func (locklessFileSystem) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

@@ -3,16 +3,19 @@ package failstop
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlySystemErrorsCauseAnExit(t *testing.T) {
+func TestOnlySystemErrorsCauseAnExit(t *testing.T) { synctest.Test(t, checkExits) }
+
+func checkExits(t *testing.T) {
 	var injectedErr, exitErr error
 	failing := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error { return injectedErr }))
-	wrapped := WrapFileSystem(failing, func(err error) { exitErr = err })
+	wrapped := &Monitor{FS: failing, Exit: func(err error) { exitErr = err }}
 	log, err := wrapped.Create("log", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	directory, err := wrapped.OpenDir("")

@@ -12,7 +12,8 @@ import (
 
 func TestLogInMemoryIsNotPreallocated(t *testing.T) {
 	path := platformtest.MountFileSystem(t, 8<<20) + "/000001.log"
-	log, err := WrapFileSystem(vfs.Default, func(err error) { t.Error(err) }).Create(path, vfs.WriteCategoryUnspecified)
+	monitor := &Monitor{FS: vfs.Default, Exit: func(err error) { t.Error(err) }}
+	log, err := monitor.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	defer log.Close()
 	require.NoError(t, log.Preallocate(0, 4<<20))

@@ -20,7 +20,7 @@ func TestUnreadableTableCausesAnExit(t *testing.T) {
 		return nil
 	})}
 	var exitErr error
-	options := &pebble.Options{FS: WrapFileSystem(errorfs.Wrap(vfs.NewMem(), badSector), func(err error) { exitErr = err }), DisableTableStats: true}
+	options := &pebble.Options{FS: &Monitor{FS: errorfs.Wrap(vfs.NewMem(), badSector), Exit: func(err error) { exitErr = err }}, DisableTableStats: true}
 	db, err := OpenDatabase("catalog", options)
 	require.NoError(t, err)
 	defer db.Close()
@@ -37,7 +37,7 @@ func TestUnreadableTableCausesAnExit(t *testing.T) {
 
 func TestWriteThatFindsItsFileMissingCausesAnExit(t *testing.T) {
 	var exitErr error
-	wrapped, path := WrapFileSystem(vfs.Default, func(err error) { exitErr = err }), filepath.Join(t.TempDir(), "deleted", "000004.log")
+	wrapped, path := &Monitor{FS: vfs.Default, Exit: func(err error) { exitErr = err }}, filepath.Join(t.TempDir(), "deleted", "000004.log")
 	_, err := wrapped.Open(path)
 	require.ErrorIs(t, err, os.ErrNotExist)
 	require.NoError(t, exitErr, "Pebble decides whether a file that it reads must exist")

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -77,13 +75,10 @@ func (r *Referrer) listLastingBlocks(blockedSince map[string]time.Time) (lasting
 	return lasting
 }
 
-// ReferClients answers "unavailable" in place of handler, except to a client that has found no other manager.
-func (r *Referrer) ReferClients(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if reason := r.reason.Load(); reason != nil && request.Header.Get(transport.RepeatedAttemptHeader) == "" {
-			transport.WriteError(writer, request, connect.NewError(connect.CodeUnavailable, errors.New(*reason)))
-			return
-		}
-		handler.ServeHTTP(writer, request)
-	})
+// CheckRequest returns the reason to refer the client of request to another manager, unless that client has found no other.
+func (r *Referrer) CheckRequest(request *http.Request) error {
+	if reason := r.reason.Load(); reason != nil && request.Header.Get(transport.RepeatedAttemptHeader) == "" {
+		return errors.New(*reason)
+	}
+	return nil
 }

@@ -45,7 +45,7 @@ func TestClientsAreReferredOnlyToAServingManagerThatMissesFewerSites(t *testing.
 			if test.isRepeated {
 				request.Header.Set(transport.RepeatedAttemptHeader, "1")
 			}
-			referrer.ReferClients(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(response, request)
+			transport.RefuseIf(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), referrer.CheckRequest).ServeHTTP(response, request)
 			require.Equal(t, test.expected, response.Code, name)
 		})
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
 const (
@@ -272,13 +273,8 @@ func (w *Watcher) ListBlockedSites() (outbound, inbound []string) {
 func askPeers[Request, Response any](
 	ctx context.Context, peers []Peer, timeout time.Duration, call func(Peer, context.Context, *Request) (*Response, error), request *Request,
 ) []*Response {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	responses := make([]*Response, len(peers))
-	var calls sync.WaitGroup
-	for index, peer := range peers {
-		calls.Go(func() { responses[index], _ = call(peer, ctx, request) })
-	}
-	calls.Wait()
-	return responses
+	return survey.QueryEach(ctx, peers, timeout, func(ctx context.Context, peer Peer) *Response {
+		response, _ := call(peer, ctx, request)
+		return response
+	})
 }

@@ -1,3 +1,5 @@
+// Package access is the joining side of cluster membership: creating a join
+// token, exchanging one for a certificate, and renewing that certificate.
 package access
 
 import (
@@ -107,4 +109,24 @@ func obtainCertificate(authority *x509.Certificate, key crypto.Signer, address s
 	}
 	membership.Credentials, err = identity.ParseCredentials(membership.Bundle)
 	return membership, err
+}
+
+// CreateToken registers a new token that expires after validity.
+func (c *Connection) CreateToken(ctx context.Context, grant *pb.Grant, validity time.Duration) (jointoken.Token, error) {
+	return jointoken.Create(ctx, c.Service, c.Dialer.Credentials.Authority, grant, validity)
+}
+
+func newTokenRouter(t jointoken.Token) *transport.Router {
+	return transport.NewRouter(transport.Routes{
+		ListRelays: t.Relays.GetAddresses, RelayTicket: t.Relays.GetTicket(),
+		RemoteManagers: relaylist.ListRemoteManagers(decodeManagers(t.Managers), exnode.Site(t.Relays.GetSite())),
+	})
+}
+
+func decodeManagers(endpoints []*pb.ManagerEndpoint) []managerclient.Manager {
+	managers := make([]managerclient.Manager, len(endpoints))
+	for index, endpoint := range endpoints {
+		managers[index] = managerclient.Manager{Address: endpoint.GetAddress(), Site: exnode.Site(endpoint.GetSite())}
+	}
+	return managers
 }

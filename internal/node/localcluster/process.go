@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
@@ -106,27 +104,6 @@ func (c *Cluster) resumeIfAlive(ctx context.Context, member Node) (isAlive bool,
 	return isAlive, err
 }
 
-// requestPath returns the HTTP status and body with which the node answers an admin's GET of urlPath.
-func (c *Cluster) requestPath(ctx context.Context, member Node, urlPath string) (status int, body []byte, err error) {
-	admin, err := c.Connect(member.Site)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer admin.Close()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+member.Address+urlPath, nil)
-	if err != nil {
-		return 0, nil, err
-	}
-	request.Close = true
-	response, err := admin.Dialer.NewClient(member.Role).Do(request)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	body, err = io.ReadAll(response.Body)
-	return response.StatusCode, body, err
-}
-
 // spawnProcess starts the node in its own session, so that it outlives the caller and its terminal.
 func (c *Cluster) spawnProcess(member Node) (pid int, err error) {
 	log, err := os.OpenFile(member.LogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -205,4 +182,60 @@ func pollUntil(ctx context.Context, timeout time.Duration, check func(context.Co
 			return ctx.Err()
 		}
 	}
+}
+
+// signalNodes sends the signals to each running node, and returns the PIDs of those nodes.
+func signalNodes(nodes []Node, signals ...syscall.Signal) (map[Node]int, error) {
+	pids := map[Node]int{}
+	var failures []error
+	for _, member := range nodes {
+		process, err := member.Directory.InspectProcess()
+		if process.Running {
+			pids[member] = process.PID
+			err = signalProcess(process.PID, signals)
+		}
+		if err != nil {
+			failures = append(failures, fmt.Errorf("signal %s: %w", member.Name, err))
+		}
+	}
+	return pids, errors.Join(failures...)
+}
+
+func signalProcess(pid int, signals []syscall.Signal) error {
+	if pid <= 0 { // kill(2) would address a process group
+		return errors.New("the process runs in another PID namespace or on another host")
+	}
+	for _, signal := range signals {
+		if err := syscall.Kill(pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+			return err
+		}
+	}
+	return nil
+}
+
+func terminateNodes(nodes []Node, timeout time.Duration, signals ...syscall.Signal) error {
+	pids, err := signalNodes(nodes, signals...)
+	if err != nil {
+		return err
+	}
+	err = pollUntil(context.Background(), timeout, func(context.Context) (bool, error) {
+		for member, pid := range pids {
+			if process, err := member.Directory.InspectProcess(); err != nil || process.Running && process.PID == pid {
+				return false, err
+			}
+			reapProcess(pid, 0)
+			delete(pids, member)
+		}
+		return true, nil
+	})
+	if err != nil {
+		return fmt.Errorf("wait for %d nodes to exit: %w", len(pids), err)
+	}
+	return nil
+}
+
+// reapProcess collects the exit status of pid, and reports whether pid is no longer a child of this process.
+func reapProcess(pid, waitOptions int) bool {
+	reaped, err := syscall.Wait4(pid, nil, waitOptions, nil)
+	return reaped == pid || errors.Is(err, syscall.ECHILD)
 }

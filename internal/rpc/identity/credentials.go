@@ -15,7 +15,7 @@ import (
 const reloadMargin = 7 * 24 * time.Hour
 
 // Credentials are a private key, its certificate and the authority that the
-// holder trusts. They are safe for concurrent use.
+// subject trusts. They are safe for concurrent use.
 type Credentials struct {
 	Identity  Identity // zero for anonymous credentials
 	Authority *x509.Certificate
@@ -44,7 +44,7 @@ func ParseCredentials(bundle []byte) (*Credentials, error) {
 		return nil, fmt.Errorf("parse credentials: %w", err)
 	}
 	if len(pair.Certificate) != 2 {
-		return nil, fmt.Errorf("credentials have %d certificates, expected the holder's and the authority's", len(pair.Certificate))
+		return nil, fmt.Errorf("credentials have %d certificates, expected the subject's and the authority's", len(pair.Certificate))
 	}
 	credentials := &Credentials{}
 	if credentials.Authority, err = x509.ParseCertificate(pair.Certificate[1]); err != nil {

@@ -25,7 +25,7 @@ const (
 
 var errMalformed = errors.New(`malformed token: expected the whole text, starting with "` + prefix + `"`)
 
-// Token lets its holder join a cluster. It pins the cluster's authority, so
+// Token lets its bearer join a cluster. It pins the cluster's authority, so
 // the secret is only ever sent to a real manager.
 type Token struct {
 	Secret    []byte

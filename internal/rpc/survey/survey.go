@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,4 +71,46 @@ func NewNoReplyError(replies []Reply) error {
 		cause = reply.Err
 	}
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no manager answered: %s", cause.Error()))
+}
+
+// FindServingFollower is for a caller that cannot reach the leader. It returns the reply of a manager
+// that names a leader which did not answer, and that has since served a linearizable read.
+func FindServingFollower(ctx context.Context, client *http.Client, replies []Reply, timeout time.Duration) (Reply, bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, reply := range replies {
+		leader := reply.Status.GetLeader()
+		hasAnswered := slices.ContainsFunc(replies, func(other Reply) bool { return other.Status.GetName() == leader })
+		if leader != "" && !hasAnswered && IsReady(ctx, client, reply.Address) {
+			return reply, true
+		}
+	}
+	return Reply{}, false
+}
+
+// IsReady reports whether the manager at address serves a linearizable read before ctx ends.
+func IsReady(ctx context.Context, client *http.Client, address string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// QueryEach calls query for all targets at once, and returns the results in their order. Each call's context ends after timeout.
+func QueryEach[Target, Result any](ctx context.Context, targets []Target, timeout time.Duration, query func(context.Context, Target) Result) []Result {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	results := make([]Result, len(targets))
+	var calls sync.WaitGroup
+	for index, target := range targets {
+		calls.Go(func() { results[index] = query(ctx, target) })
+	}
+	calls.Wait()
+	return results
 }

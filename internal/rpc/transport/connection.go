@@ -41,3 +41,12 @@ func IsAcceptingConnections(ctx context.Context) bool {
 	defer conn.table.mutex.Unlock()
 	return time.Since(conn.table.lastFullAt) >= backlogDrainTime
 }
+
+// GetAcceptTime returns when a [Server] accepted the connection of a request, which is before its client's handshake ended.
+// For any other ctx, it returns the zero time.
+func GetAcceptTime(ctx context.Context) time.Time {
+	if conn := getInboundConn(ctx); conn != nil {
+		return conn.acceptedAt
+	}
+	return time.Time{}
+}

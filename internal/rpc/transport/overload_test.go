@@ -21,7 +21,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-// limitedServer is a depot that holds each request whose path ends in "hold" until its caller leaves.
+// limitedServer is a depot that blocks each request whose path ends in "block" until its caller leaves.
 type limitedServer struct {
 	t         *testing.T
 	authority *identity.Authority
@@ -36,7 +36,7 @@ func startLimitedServer(t *testing.T, limits transport.Limits) *limitedServer {
 	server := transport.Server{
 		Credentials: identitytest.Issue(t, s.authority, identity.RoleDepot, "depot", "site-01"), Revocations: new(identity.Revocations), Limits: limits,
 		Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-			if _, err := io.Copy(io.Discard, request.Body); err == nil && strings.HasSuffix(request.URL.Path, "hold") {
+			if _, err := io.Copy(io.Discard, request.Body); err == nil && strings.HasSuffix(request.URL.Path, "block") {
 				s.heldCount.Add(1)
 				<-request.Context().Done()
 			}
@@ -69,8 +69,8 @@ func (s *limitedServer) requireServed(role identity.Role, name, path, body strin
 	require.Empty(s.t, reply)
 }
 
-// holdRequests returns once count more requests of a user are in progress.
-func (s *limitedServer) holdRequests(ctx context.Context, name string, count int, path, body string) {
+// blockRequests returns once count more requests of a user are in progress.
+func (s *limitedServer) blockRequests(ctx context.Context, name string, count int, path, body string) {
 	for range count {
 		expectedCount := s.heldCount.Load() + 1
 		go func() { _, _ = s.sendRequest(ctx, identity.RoleUser, name, path, body) }()
@@ -101,12 +101,12 @@ func TestIdleAndSilentConnectionsGiveWay(t *testing.T) {
 func TestUserWithEveryConnectionBusyDelaysNobodyElse(t *testing.T) {
 	t.Parallel()
 	s := startLimitedServer(t, transport.Limits{ConnectionCount: 8})
-	s.holdRequests(t.Context(), "greedy", 7, "/hold", "")
+	s.blockRequests(t.Context(), "greedy", 7, "/block", "")
 	reply, err := s.sendRequest(t.Context(), identity.RoleUser, "greedy", "/", "")
 	require.NoError(t, err)
 	require.Contains(t, reply, "the depot is overloaded, and has no connection left for greedy")
 
-	s.holdRequests(t.Context(), "other", 3, "/hold", "")
+	s.blockRequests(t.Context(), "other", 3, "/block", "")
 	for range 7 { // managers' connections stay open, and displace every client's
 		s.requireServed(identity.RoleManager, "manager", "/", "")
 	}
@@ -121,9 +121,9 @@ func TestUserGetsOnlyAShareOfRequestsAndMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const path = "/depotfs.v1.Service/"
 			s, body := startLimitedServer(t, test.limits), strings.Repeat("x", test.bodyBytes)
-			holdCtx, release := context.WithCancel(t.Context())
+			blockCtx, release := context.WithCancel(t.Context())
 			defer release()
-			s.holdRequests(holdCtx, "greedy", 4, path+"hold", body)
+			s.blockRequests(blockCtx, "greedy", 4, path+"block", body)
 			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 			defer cancel()
 			_, err := s.sendRequest(ctx, identity.RoleUser, "greedy", path, body)
@@ -148,7 +148,7 @@ func TestMultiplexedRequestsShareOneConnectionThatOutlivesTheirTimeouts(t *testi
 		var requests sync.WaitGroup
 		for index := range requestCount {
 			trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { addresses[round*requestCount+index] = info.Conn.LocalAddr().String() }}
-			request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodGet, "https://"+s.address+"/hold", nil)
+			request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodGet, "https://"+s.address+"/block", nil)
 			require.NoError(t, err)
 			requests.Go(func() { _, _ = client.Do(request) }) //nolint:bodyclose // there is no response
 		}

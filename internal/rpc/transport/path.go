@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"cmp"
+	"context"
 	"net"
 	"net/http"
 	"time"
@@ -59,3 +61,23 @@ func findSocket(conn net.Conn) *net.TCPConn {
 func (c *bulkConn) NetConn() net.Conn    { return c.Conn }
 func (c *inboundConn) NetConn() net.Conn { return c.Conn }
 func (c limitedConn) NetConn() net.Conn  { return c.Conn }
+
+// MeasureRoundTrip times a TCP handshake with address. The peer's kernel answers it, so the result
+// includes the network's queues but not the load of the peer's process. Through a tunnel it includes the load of the proxy or relay.
+func (d Dialer) MeasureRoundTrip(ctx context.Context, address string) (time.Duration, error) {
+	startedAt := time.Now()
+	conn, err := d.dialRouted(ctx, address)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	if tunneled, isTunnel := conn.(*tunnel); isTunnel {
+		return tunneled.roundTrip, nil
+	}
+	socket := findSocket(conn)
+	if socket == nil {
+		return time.Since(startedAt), nil
+	}
+	_ = socket.SetLinger(0) // a reset leaves no port in TIME_WAIT
+	return cmp.Or(readKernelPath(socket).RoundTrip, time.Since(startedAt)), nil
+}

@@ -48,6 +48,17 @@ func RequireRole(handler http.Handler, roles ...identity.Role) http.Handler {
 	})
 }
 
+// RefuseIf answers "unavailable" in place of handler if check fails, so that the client tries another node at once.
+func RefuseIf(handler http.Handler, check func(*http.Request) error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := check(request); err != nil {
+			WriteError(writer, request, connect.NewError(connect.CodeUnavailable, err))
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
 // WriteError answers a request with a Connect error: an HTTP status and a JSON body.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
 	_ = connect.NewErrorWriter().Write(writer, request, err) // a failed write means that the caller is gone

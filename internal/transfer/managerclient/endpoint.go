@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,4 +70,15 @@ func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body
 	}
 	response.Body = io.NopCloser(bytes.NewReader(reply))
 	return response, nil
+}
+
+func isStream(request *http.Request) bool {
+	return strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")
+}
+
+// openStream returns the manager's reply as soon as it begins.
+func (e *endpoint) openStream(original *http.Request) (*http.Response, error) {
+	request := original.Clone(original.Context())
+	request.URL.Host, request.Host, request.GetBody = e.address, "", nil
+	return e.transport.RoundTrip(request)
 }

@@ -3,7 +3,11 @@ package localcluster
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/manager/consensus"
@@ -124,4 +128,49 @@ func checkDepots(ctx context.Context, connection *access.Connection, depots []No
 		}
 	}
 	return nil
+}
+
+// ScrapeMetrics returns a node's depotfs metrics, each summed over its labels.
+func (c *Cluster) ScrapeMetrics(ctx context.Context, member Node) (map[string]float64, error) {
+	status, body, err := c.requestPath(ctx, member, "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	if status != http.StatusOK {
+		return nil, fmt.Errorf("metrics of %s: HTTP status %d", member.Name, status)
+	}
+
+	metrics := map[string]float64{}
+	for line := range strings.SplitSeq(string(body), "\n") {
+		series, text, _ := strings.Cut(line, " ")
+		if name, _, _ := strings.Cut(series, "{"); strings.HasPrefix(name, "depotfs_") {
+			value, err := strconv.ParseFloat(text, 64)
+			if err != nil {
+				return nil, fmt.Errorf("metric %s of %s: %w", series, member.Name, err)
+			}
+			metrics[name] += value
+		}
+	}
+	return metrics, nil
+}
+
+// requestPath returns the HTTP status and body with which the node answers an admin's GET of urlPath.
+func (c *Cluster) requestPath(ctx context.Context, member Node, urlPath string) (status int, body []byte, err error) {
+	admin, err := c.Connect(member.Site)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer admin.Close()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+member.Address+urlPath, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	request.Close = true
+	response, err := admin.Dialer.NewClient(member.Role).Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	return response.StatusCode, body, err
 }

@@ -36,10 +36,10 @@ func (l *eventLoop) isAbandonedRebuild(other *pb.RaftMembership) bool {
 	return isWorking && (otherEpoch == ownEpoch || otherEpoch > ownEpoch && !isInformed)
 }
 
-// isSuperseded reports whether the sender of envelope is no member, and belongs to a group that this one has
+// isOfReplacedGroup reports whether the sender of envelope is no member, and belongs to a group that this one has
 // replaced. No member sends to it, so it would otherwise keep serving its own catalog. A rebuilt group
 // with several voters also replaces another of its epoch, and any that one of its removed members has started.
-func (l *eventLoop) isSuperseded(envelope *pb.RaftEnvelope) bool {
+func (l *eventLoop) isOfReplacedGroup(envelope *pb.RaftEnvelope) bool {
 	own, other := l.newestMembership, envelope.GetMembership()
 	if l.findPeer(envelope.GetSenderName()) != nil || own.GetGroupId() == other.GetGroupId() {
 		return false
@@ -61,20 +61,20 @@ func (l *eventLoop) recordAbandonedEpoch(epoch uint64) {
 
 // checkSender returns peerstream.ErrExpelled if the sender of envelope must stop.
 func (n *Node) checkSender(envelope *pb.RaftEnvelope) error {
-	isSuperseded := make(chan bool, 1)
+	results := make(chan bool, 1)
 	if err := n.enqueueEvent(n.controlEvents, func(loop *eventLoop) {
-		mustStop := loop.isSuperseded(envelope) || loop.isAbandonedRebuild(envelope.GetMembership())
+		mustStop := loop.isOfReplacedGroup(envelope) || loop.isAbandonedRebuild(envelope.GetMembership())
 		if mustStop {
 			loop.recordAbandonedEpoch(getEpoch(envelope.GetMembership().GetIndex()))
 		}
-		isSuperseded <- mustStop
+		results <- mustStop
 	}); err != nil {
 		return err
 	}
 	select {
 	case <-n.stopped:
 		return errStopped
-	case result := <-isSuperseded:
+	case result := <-results:
 		if result {
 			return peerstream.ErrExpelled
 		}

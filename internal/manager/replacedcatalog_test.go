@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOneSiteCannotSupersedeACatalog(t *testing.T) {
+func TestOneSiteCannotDeclareACatalogReplaced(t *testing.T) {
 	for _, test := range []struct {
 		epochs        []uint64
 		siteCount     int

@@ -8,19 +8,14 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"slices"
-	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
-	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
-	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
 // Managers that reach no member of a restored or recovered group can learn of it only from the depots.
@@ -43,7 +38,7 @@ func (m *manager) runEpochCheck(ctx context.Context) {
 	for m.staged == nil && wait.Sleep(ctx, epochCheckInterval) == nil {
 		depots := sampleSites(m.prober.ListDepots(), epochCheckSiteCount)
 		if epoch, isKnown := findAgreedEpoch(m.queryLiveEpochs(ctx, depots), len(depots)); isKnown && m.depotsEpoch.Swap(epoch) != epoch {
-			if err := m.checkNotSuperseded(); err != nil {
+			if err := m.checkNotReplaced(); err != nil {
 				slog.Warn("this manager refuses users' requests", "error", err)
 			}
 		}
@@ -63,26 +58,16 @@ func sampleSites(depots []catalog.Depot, siteCount int) []catalog.Depot {
 
 // queryLiveEpochs returns the live epoch of each of depots that answers.
 func (m *manager) queryLiveEpochs(ctx context.Context, depots []catalog.Depot) []uint64 {
-	ctx, cancel := context.WithTimeout(ctx, depotRecordTimeout)
-	defer cancel()
-	var epochs []uint64
-	var mutex sync.Mutex
-	var requests sync.WaitGroup
-	for _, depot := range depots {
-		requests.Go(func() {
-			epoch, err := m.depots.GetLiveEpoch(ctx, depot.Depot)
-			if isRevocationError(err) {
-				epoch = revokedEpoch
-			} else if err != nil {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			epochs = append(epochs, epoch)
-		})
-	}
-	requests.Wait()
-	return epochs
+	return slices.Concat(survey.QueryEach(ctx, depots, depotRecordTimeout, func(ctx context.Context, depot catalog.Depot) []uint64 {
+		switch epoch, err := m.depots.GetLiveEpoch(ctx, depot.Depot); {
+		case err == nil:
+			return []uint64{epoch}
+		case isRevocationError(err):
+			return []uint64{revokedEpoch}
+		default:
+			return nil
+		}
+	})...)
 }
 
 // findAgreedEpoch returns the highest of epochs that two sites have reached, or one if there is no other.
@@ -95,7 +80,7 @@ func findAgreedEpoch(epochs []uint64, siteCount int) (epoch uint64, isKnown bool
 	return slices.Sorted(slices.Values(epochs))[len(epochs)-requiredCount], true
 }
 
-func (m *manager) checkNotSuperseded() error {
+func (m *manager) checkNotReplaced() error {
 	switch other := m.depotsEpoch.Load(); {
 	case m.staged != nil:
 		return fmt.Errorf("a restore or recovery is staged at this manager, and waits for %s", m.describeActivationWait())
@@ -107,16 +92,4 @@ func (m *manager) checkNotSuperseded() error {
 	default:
 		return nil
 	}
-}
-
-// refuseIfSuperseded answers "unavailable" in place of handler, so that clients try the other managers.
-// The manager still reports its own status.
-func (m *manager) refuseIfSuperseded(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := m.checkNotSuperseded(); err != nil && request.URL.Path != pbconnect.GroupServiceGetGroupStatusProcedure {
-			transport.WriteError(writer, request, connect.NewError(connect.CodeUnavailable, err))
-			return
-		}
-		handler.ServeHTTP(writer, request)
-	})
 }
