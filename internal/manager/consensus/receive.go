@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -29,7 +28,7 @@ func decodeMessages(envelope *pb.RaftEnvelope) ([]*raftpb.Message, error) {
 }
 
 func (l *eventLoop) handleEnvelope(envelope *pb.RaftEnvelope, messages []*raftpb.Message) {
-	if name := envelope.GetReceiverName(); name != "" && name != l.config.Self.Name {
+	if envelope.GetReceiverName() != l.config.Self.Name {
 		return
 	}
 	peerID := deriveMemberID(envelope.GetSenderName())
@@ -38,7 +37,7 @@ func (l *eventLoop) handleEnvelope(envelope *pb.RaftEnvelope, messages []*raftpb
 		return
 	}
 	peer.membershipIndex = envelope.GetMembership().GetIndex()
-	l.connectPeer(peer, cmp.Or(envelope.GetSenderAddress(), peer.address))
+	l.connectPeer(peer, envelope.GetSenderAddress())
 
 	verdict := l.sessions.checkHeader(peerID, envelope.GetSession())
 	peer.control.isDue = peer.control.isDue || verdict.needsReply

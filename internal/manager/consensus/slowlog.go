@@ -58,10 +58,8 @@ func (l *eventLoop) resignIfLogIsSlow() {
 	if !isSlow || l.tick < l.leader.transferExpiryTick || l.tick < l.nextSlowLogTick && !l.leader.hasResignedForSlowLog {
 		return
 	}
-	if successor := l.chooseSuccessor(); successor != nil && !successor.status.GetIsImpaired() {
-		l.config.Logger.Warn("transferring leadership because local syncs are slower than those of a quorum", "successor", successor.member.Name)
+	if l.transferToUnimpaired("local syncs are slower than those of a quorum") {
 		l.nextSlowLogTick = l.tick + int(l.config.GetPolicy().RepairWindow/tickInterval)
 		l.leader.slowLog, l.leader.hasResignedForSlowLog = slowLogDetector{}, true
-		l.startTransfer(successor)
 	}
 }

@@ -97,14 +97,20 @@ func (l *eventLoop) updateImpairment() {
 }
 
 func (l *eventLoop) resignIfImpaired() {
-	if !l.isImpaired || l.tick%(2*electionTicks) != 0 {
-		return
+	if l.isImpaired && l.tick%(2*electionTicks) == 0 {
+		l.transferToUnimpaired("a local read is stalled, the catalog is behind, or no quorum can forward proposals")
 	}
-	if successor := l.chooseSuccessor(); successor != nil && !successor.status.GetIsImpaired() {
-		l.config.Logger.Warn("transferring leadership because a local read is stalled, the catalog is behind, or no quorum can forward proposals",
-			"successor", successor.member.Name)
-		l.startTransfer(successor)
+}
+
+// transferToUnimpaired reports whether it has found a successor that is not impaired.
+func (l *eventLoop) transferToUnimpaired(reason string) bool {
+	successor := l.chooseSuccessor()
+	if successor == nil || successor.status.GetIsImpaired() {
+		return false
 	}
+	l.config.Logger.Warn("transferring leadership because "+reason, "successor", successor.member.Name)
+	l.startTransfer(successor)
+	return true
 }
 
 // isBetterSuccessor prefers a peer that is not impaired, and then the one that has applied more.
