@@ -75,7 +75,7 @@ func (s *Service) useToken(ctx context.Context, request *pb.EnrollRequest) (iden
 	subject := identity.Identity{Role: identity.Role(principal.GetRole()), Name: principal.GetName(), Site: exnode.Site(principal.GetSite())}
 	if devices := principal.GetDevices(); len(devices) > 0 {
 		device := devices[len(devices)-1]
-		subject.Device, subject.Site, subject.LoginEpoch = device.GetName(), exnode.Site(device.GetSite()), device.GetLoginEpoch()
+		subject.Device, subject.Site, subject.LoginGeneration = device.GetName(), exnode.Site(device.GetSite()), device.GetLoginGeneration()
 	}
 	return subject, err
 }

@@ -155,5 +155,5 @@ func GetCaller(ctx context.Context) *pb.Caller {
 	if peer.Role == "" {
 		return nil
 	}
-	return &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin, Device: peer.Device, LoginEpoch: peer.LoginEpoch, IsNode: peer.Role.IsNode()}
+	return &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin, Device: peer.Device, LoginGeneration: peer.LoginGeneration, IsNode: peer.Role.IsNode()}
 }

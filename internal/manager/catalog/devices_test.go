@@ -34,7 +34,7 @@ func (f deviceFixture) getUser() *pb.Principal {
 func (f deviceFixture) withDevice(name string) context.Context {
 	for _, device := range f.getUser().GetDevices() {
 		if device.GetName() == name {
-			peer := identity.Identity{Role: identity.RoleUser, Name: "mira", Device: name, LoginEpoch: device.GetLoginEpoch()}
+			peer := identity.Identity{Role: identity.RoleUser, Name: "mira", Device: name, LoginGeneration: device.GetLoginGeneration()}
 			return transport.WithPeer(f.t.Context(), peer)
 		}
 	}

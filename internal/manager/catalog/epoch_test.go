@@ -41,7 +41,7 @@ func TestRestoredCatalogRefusesUnknownLogins(t *testing.T) {
 
 	require.NoError(t, f.useToken(f.mustCreateToken("user", "alice", 1), "user", "laptop"))
 	requireErrorCode(t, connect.CodePermissionDenied, f.checkLogin(lostLaptop))
-	require.NoError(t, f.checkLogin(identity.Identity{Role: identity.RoleUser, Name: "alice", Device: "laptop", LoginEpoch: 1}))
+	require.NoError(t, f.checkLogin(identity.Identity{Role: identity.RoleUser, Name: "alice", Device: "laptop", LoginGeneration: 1}))
 }
 
 func TestUnknownNamesCanBeRevokedOnlyDuringTheHold(t *testing.T) {

@@ -47,8 +47,8 @@ type Identity struct {
 	Site exnode.Site
 	// Device tells a user's logins apart. It is empty for a node, and for InitialDevice.
 	Device string
-	// LoginEpoch is the epoch of the catalog in which Device logged in.
-	LoginEpoch uint64
+	// LoginGeneration tells apart the logins of one Device before and after a restore or recovery. It is the epoch at the login.
+	LoginGeneration uint64
 }
 
 // InitialDevice stands for a user's certificates that name no device: those of the first admin, and of earlier releases.
@@ -85,12 +85,12 @@ func (i Identity) Validate() error {
 
 func (i Identity) String() string { return fmt.Sprintf("%s %s at %s", i.Role, i.Name, i.Site) }
 
-const loginEpochFormat = "epoch %d"
+const loginGenerationFormat = "epoch %d"
 
 func (i Identity) encodeSubject() pkix.Name {
 	subject := pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, Locality: []string{string(i.Site)}, SerialNumber: i.Device}
-	if i.LoginEpoch > 0 {
-		subject.Organization = []string{fmt.Sprintf(loginEpochFormat, i.LoginEpoch)}
+	if i.LoginGeneration > 0 {
+		subject.Organization = []string{fmt.Sprintf(loginGenerationFormat, i.LoginGeneration)}
 	}
 	return subject
 }
@@ -103,8 +103,8 @@ func FromCertificate(certificate *x509.Certificate) (Identity, error) {
 	}
 	decoded := Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName, Site: exnode.Site(subject.Locality[0]), Device: subject.SerialNumber}
 	if len(subject.Organization) > 0 {
-		if _, err := fmt.Sscanf(subject.Organization[0], loginEpochFormat, &decoded.LoginEpoch); err != nil {
-			return Identity{}, fmt.Errorf("certificate subject %q has an invalid epoch: %w", subject, err)
+		if _, err := fmt.Sscanf(subject.Organization[0], loginGenerationFormat, &decoded.LoginGeneration); err != nil {
+			return Identity{}, fmt.Errorf("certificate subject %q has an invalid login generation: %w", subject, err)
 		}
 	}
 	return decoded, nil

@@ -711,8 +711,8 @@ type Device struct {
 	Site             string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	LoginTimeSeconds int64                  `protobuf:"varint,3,opt,name=login_time_seconds,json=loginTimeSeconds,proto3" json:"login_time_seconds,omitempty"` // since 1970; zero if unknown
 	Revoked          bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	LoginEpoch       uint64                 `protobuf:"varint,5,opt,name=login_epoch,json=loginEpoch,proto3" json:"login_epoch,omitempty"`  // of the catalog; its certificates have the same
-	EnrolledBy       string                 `protobuf:"bytes,340,opt,name=enrolled_by,json=enrolledBy,proto3" json:"enrolled_by,omitempty"` // the user's own device that created its token, if any
+	LoginGeneration  uint64                 `protobuf:"varint,5,opt,name=login_generation,json=loginGeneration,proto3" json:"login_generation,omitempty"` // of the catalog; its certificates have the same
+	EnrolledBy       string                 `protobuf:"bytes,340,opt,name=enrolled_by,json=enrolledBy,proto3" json:"enrolled_by,omitempty"`               // the user's own device that created its token, if any
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -775,9 +775,9 @@ func (x *Device) GetRevoked() bool {
 	return false
 }
 
-func (x *Device) GetLoginEpoch() uint64 {
+func (x *Device) GetLoginGeneration() uint64 {
 	if x != nil {
-		return x.LoginEpoch
+		return x.LoginGeneration
 	}
 	return 0
 }
@@ -1987,14 +1987,13 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"quotaBytes\x12\x16\n" +
 	"\x06groups\x18\x14 \x03(\tR\x06groups\x12,\n" +
 	"\adevices\x18\x15 \x03(\v2\x12.depotfs.v1.DeviceR\adevices\x12)\n" +
-	"\x10own_token_hashes\x18\xd4\x02 \x03(\fR\x0eownTokenHashes\"\xbb\x01\n" +
+	"\x10own_token_hashes\x18\xd4\x02 \x03(\fR\x0eownTokenHashes\"\xc5\x01\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12,\n" +
 	"\x12login_time_seconds\x18\x03 \x01(\x03R\x10loginTimeSeconds\x12\x18\n" +
-	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1f\n" +
-	"\vlogin_epoch\x18\x05 \x01(\x04R\n" +
-	"loginEpoch\x12 \n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x12)\n" +
+	"\x10login_generation\x18\x05 \x01(\x04R\x0floginGeneration\x12 \n" +
 	"\venrolled_by\x18\xd4\x02 \x01(\tR\n" +
 	"enrolledBy\"\x17\n" +
 	"\x15ListPrincipalsRequest\"\x8e\x02\n" +

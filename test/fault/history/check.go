@@ -51,8 +51,8 @@ func (h *History) Check() []Result {
 		{string(RulesAreKept), h.checkAssertions},
 		{string(NothingExpiresEarly), h.checkAssertions},
 		{string(RetentionsEnd), h.checkAssertions},
-		{string(QuotasHold), h.checkAssertions},
-		{string(PermissionsHold), h.checkAssertions},
+		{string(QuotasAreEnforced), h.checkAssertions},
+		{string(PermissionsAreEnforced), h.checkAssertions},
 		{string(CatalogIsAvailable), h.checkAssertions},
 	}
 	results := make([]Result, len(checks))

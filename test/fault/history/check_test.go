@@ -76,7 +76,7 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 	}
 	for _, claim := range []Claim{
 		RulesAreKept, NothingExpiresEarly, RetentionsEnd,
-		TreesAreWhole, ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable,
+		TreesAreWhole, ArchiveIsIntact, QuotasAreEnforced, PermissionsAreEnforced, CatalogIsAvailable,
 		AdmissionIsExact, RemovedSourcesAreSaved, CachesAreCurrent, LoadIsNotFailure,
 	} {
 		violations[string(claim)] = func(h *History, _ *ObservedReplica) { h.Assert(claim, errors.New("violated")) }

@@ -182,8 +182,8 @@ const (
 	RulesAreKept           Claim = "rules are kept, and withdrawn"
 	NothingExpiresEarly    Claim = "nothing expires early"
 	RetentionsEnd          Claim = "files expire after their retention"
-	QuotasHold             Claim = "quotas hold"
-	PermissionsHold        Claim = "permissions hold"
+	QuotasAreEnforced      Claim = "quotas are enforced"
+	PermissionsAreEnforced Claim = "permissions are enforced"
 	CatalogIsAvailable     Claim = "the catalog recovers by itself"
 )
 

@@ -69,7 +69,7 @@ func listNextStates(state FileState, operation Operation) []any {
 		return nil
 	case operation.Outcome == Refused: // a refusal changes nothing
 	case operation.Outcome == Unknown, operation.Kind == Augment, operation.Kind == Trim:
-		// A policy change can be accepted, and then be superseded while its client waits for the replicas.
+		// A policy change can be accepted, and then be overridden while its client waits for the replicas.
 		if isPossible {
 			return []any{state, next}
 		}

@@ -90,7 +90,7 @@ func (n neighbor) exceedQuota(ctx context.Context) {
 		if usage.Bytes > neighborQuota {
 			err = fmt.Errorf("%s holds %d bytes, and its owner's quota is %d", n.root, usage.Bytes, neighborQuota)
 		}
-		n.history.Assert(history.QuotasHold, err)
+		n.history.Assert(history.QuotasAreEnforced, err)
 	}
 }
 
@@ -131,8 +131,8 @@ func (n neighbor) assertOutcome(request string, expected history.Outcome, err er
 	switch outcome := classifyOutcome(err); outcome {
 	case history.Unknown, history.Refused:
 	case expected:
-		n.history.Assert(history.PermissionsHold, nil)
+		n.history.Assert(history.PermissionsAreEnforced, nil)
 	default:
-		n.history.Assert(history.PermissionsHold, errors.Join(fmt.Errorf("%s: %s, expected %s", request, outcome, expected), err))
+		n.history.Assert(history.PermissionsAreEnforced, errors.Join(fmt.Errorf("%s: %s, expected %s", request, outcome, expected), err))
 	}
 }

@@ -37,7 +37,7 @@ type projects struct {
 	*Workload
 	root  string
 	owner user
-	// requests is held for reading during each request, so that a holder for writing sees no tree move.
+	// requests is held for reading during each request, so that a writer sees no tree move.
 	requests sync.RWMutex
 
 	mutex sync.Mutex

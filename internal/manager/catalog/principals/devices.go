@@ -59,7 +59,7 @@ func (t *Transaction) addDevice(user *pb.Principal, device *pb.Device, command *
 	}
 	device.Name, device.LoginTimeSeconds = name, command.GetLoginTimeSeconds()
 	if !t.PredatesFormat(4) {
-		device.LoginEpoch = t.GetEpoch()
+		device.LoginGeneration = t.GetEpoch()
 	}
 	user.Devices = append(user.Devices, device)
 }

@@ -21,7 +21,7 @@ import (
 // The epoch of the login tells such a certificate from that of a later device with the same name.
 func (r *Reader) checkLoginKnown(caller *pb.Caller, principal *pb.Principal) error {
 	if r.GetEpoch() == 0 || caller.GetIsNode() || slices.ContainsFunc(ListDevices(principal), func(device *pb.Device) bool {
-		return device.GetName() == cmp.Or(caller.GetDevice(), identity.InitialDevice) && device.GetLoginEpoch() == caller.GetLoginEpoch()
+		return device.GetName() == cmp.Or(caller.GetDevice(), identity.InitialDevice) && device.GetLoginGeneration() == caller.GetLoginGeneration()
 	}) {
 		return nil
 	}
@@ -60,7 +60,7 @@ func (r *Reader) FindAdminLogin() (identity.Identity, error) {
 		}
 		for _, device := range ListDevices(user) {
 			if identity.Role(user.GetRole()) == identity.RoleAdmin && !user.GetRevoked() && !device.GetRevoked() {
-				return identity.Identity{Role: identity.RoleAdmin, Name: user.GetName(), Site: exnode.Site(user.GetSite()), Device: device.GetName(), LoginEpoch: device.GetLoginEpoch()}, nil
+				return identity.Identity{Role: identity.RoleAdmin, Name: user.GetName(), Site: exnode.Site(user.GetSite()), Device: device.GetName(), LoginGeneration: device.GetLoginGeneration()}, nil
 			}
 		}
 	}
@@ -78,7 +78,7 @@ func (t *Transaction) RepeatRevocations(command *pb.RepeatRevocationsCommand) er
 	if errors.Is(err, errNoAdminLogin) {
 		t.WritePrincipal(&pb.Principal{
 			Name: command.GetAdminName(), Role: string(identity.RoleAdmin), Site: command.GetAdminSite(), Enrolled: true,
-			Devices: []*pb.Device{{Name: identity.InitialDevice, LoginEpoch: t.GetEpoch()}},
+			Devices: []*pb.Device{{Name: identity.InitialDevice, LoginGeneration: t.GetEpoch()}},
 		})
 		return nil
 	}
@@ -103,7 +103,7 @@ func (t *Transaction) repeatRevocation(qualifiedName string) error {
 			principal.Devices = append(principal.Devices, &pb.Device{Name: deviceName})
 		}
 		// The depots list what the lost revocation covered. It could not cover what the device has enrolled since the restore.
-		predatesRestore := func(enrolled *pb.Device) bool { return enrolled.GetLoginEpoch() != t.GetEpoch() }
+		predatesRestore := func(enrolled *pb.Device) bool { return enrolled.GetLoginGeneration() != t.GetEpoch() }
 		t.writeDeviceRevocation(principal, findDevice(principal, deviceName), predatesRestore)
 	}
 	return nil
