@@ -32,3 +32,6 @@ to uploads that it could not confirm. So it records one only after the depot has
 
 The fault run then showed the mirror case: a manager that could not connect to depots handed over, but kept its clients, whose `verify` and `put` hung.
 It now refers them to the others if one misses fewer sites. A client that comes back, having found no other manager, is served after all.
+
+A manager at a congested site reaches its own depots when no other manager does, so all the others referred their clients across that site's link. (Found by reading, after a follower
+had exited 7 with one site at 2% of its rate.) A manager's own site now does not count in its favour.
