@@ -1381,14 +1381,14 @@ func (*CommandResult_RemoveRule) isCommandResult_Value() {}
 func (*CommandResult_Enroll) isCommandResult_Value() {}
 
 type Caller struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Admin         bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
-	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`                            // as in its certificate
-	LoginEpoch    uint64                 `protobuf:"varint,4,opt,name=login_epoch,json=loginEpoch,proto3" json:"login_epoch,omitempty"` // as in its certificate
-	IsNode        bool                   `protobuf:"varint,5,opt,name=is_node,json=isNode,proto3" json:"is_node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Admin           bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
+	Device          string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`                                           // as in its certificate
+	LoginGeneration uint64                 `protobuf:"varint,4,opt,name=login_generation,json=loginGeneration,proto3" json:"login_generation,omitempty"` // as in its certificate
+	IsNode          bool                   `protobuf:"varint,5,opt,name=is_node,json=isNode,proto3" json:"is_node,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -1442,9 +1442,9 @@ func (x *Caller) GetDevice() string {
 	return ""
 }
 
-func (x *Caller) GetLoginEpoch() uint64 {
+func (x *Caller) GetLoginGeneration() uint64 {
 	if x != nil {
-		return x.LoginEpoch
+		return x.LoginGeneration
 	}
 	return 0
 }
@@ -5021,13 +5021,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\vremove_rule\x18\xad\x02 \x01(\v2\x1e.depotfs.v1.RemoveRuleResponseH\x00R\n" +
 	"removeRule\x12/\n" +
 	"\x06enroll\x18> \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\x06enrollB\a\n" +
-	"\x05value\"\x84\x01\n" +
+	"\x05value\"\x8e\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
-	"\x06device\x18\x03 \x01(\tR\x06device\x12\x1f\n" +
-	"\vlogin_epoch\x18\x04 \x01(\x04R\n" +
-	"loginEpoch\x12\x17\n" +
+	"\x06device\x18\x03 \x01(\tR\x06device\x12)\n" +
+	"\x10login_generation\x18\x04 \x01(\x04R\x0floginGeneration\x12\x17\n" +
 	"\ais_node\x18\x05 \x01(\bR\x06isNode\"(\n" +
 	"\x12AdvanceTimeCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\"v\n" +
