@@ -83,7 +83,7 @@ func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry
 // GetDirectoryCacheTime returns for how long the caller may assume that the directory of an entry still exists, without
 // asking again. That is some milliseconds or zero. An exact cache delays a move or a removal until the time has passed.
 func (t *TreeCache) GetDirectoryCacheTime(entry Entry) time.Duration {
-	return t.cache.HoldDirectory(entry.Path)
+	return t.cache.SubleaseDirectory(entry.Path)
 }
 
 // LoadExtents returns up to the first 65,536 extents of a file. An entry that has them as its FirstExtents stays readable after the file is replaced,

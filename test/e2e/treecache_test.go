@@ -127,7 +127,7 @@ func TestLongListingIsStreamedAndSurvivesItsManager(t *testing.T) {
 	}
 }
 
-func TestRemovalWaitsForAHeldDirectory(t *testing.T) {
+func TestRemovalWaitsForASubleasedDirectory(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
 	writer, reader := cluster.NewClient("site-01"), cluster.NewClient("site-02")

@@ -75,8 +75,8 @@ func (f *Feed) reportDeselectedMove(removal *pb.Removal, isIncomplete bool, unde
 	for _, item := range undelivered {
 		newPath := listing.ReplaceRoot(string(item.Path), source, destination)
 		// A published output that the patterns select only in part is judged by its files, in reportDeselectedUnit.
-		mayHoldSelected := (item.IsUnreadable || !f.isConsumerUnit(string(item.Path))) && f.consumer.IsRequired(newPath, true)
-		if !f.isConsumerUnit(newPath) && !mayHoldSelected {
+		mayContainSelected := (item.IsUnreadable || !f.isConsumerUnit(string(item.Path))) && f.consumer.IsRequired(newPath, true)
+		if !f.isConsumerUnit(newPath) && !mayContainSelected {
 			f.consumer.ReportLoss(string(item.Path), false)
 		}
 	}

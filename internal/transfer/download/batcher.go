@@ -50,9 +50,9 @@ type batcher struct {
 	// overflow is the section that did not fit in the last batch.
 	overflow *section
 	// open has the sections that have both started and unstarted pieces, oldest first.
-	open      []*section
-	workers   sync.WaitGroup
-	heldBytes atomic.Int64 // in the buffers of running batches
+	open        []*section
+	workers     sync.WaitGroup
+	bufferBytes atomic.Int64 // in the buffers of running batches
 	// outstandingBytes have yet to arrive there. A batch that waits for one slow request so takes little of the window.
 	outstandingBytes atomic.Int64
 }
@@ -91,13 +91,13 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 		runningCount.Add(1)
 		first.runningCount.Add(1)
 		capacity := getBufferCapacity(size)
-		b.heldBytes.Add(capacity)
+		b.bufferBytes.Add(capacity)
 		b.outstandingBytes.Add(size)
 		budget.Get().Buffers.Charge(capacity)
 		b.workers.Go(func() {
 			b.fetchBatch(ctx, batch, size)
 			budget.Get().Buffers.Release(capacity)
-			b.heldBytes.Add(-capacity)
+			b.bufferBytes.Add(-capacity)
 			first.runningCount.Add(-1)
 			runningCount.Add(-1)
 			wait.Notify(finished)
@@ -108,9 +108,9 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 // hasRoomForBatch is false only while a batch is running.
 func (b *batcher) hasRoomForBatch() bool {
 	b.resizeBuffers()
-	heldBytes := b.heldBytes.Load()
+	bufferBytes := b.bufferBytes.Load()
 	window := max(minWindow, int64(b.flow.GetGoodput()*max(windowTime, windowRoundTrips*b.flow.GetRoundTrip()).Seconds()))
-	return heldBytes == 0 || b.outstandingBytes.Load() < window && budget.Get().Buffers.GetAllowance(heldBytes) >= fetch.MaxRequestBytes
+	return bufferBytes == 0 || b.outstandingBytes.Load() < window && budget.Get().Buffers.GetAllowance(bufferBytes) >= fetch.MaxRequestBytes
 }
 
 // chooseSection returns the section with the fewest running pieces, which may be a new one. It returns nil only after stop.

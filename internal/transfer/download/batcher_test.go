@@ -57,7 +57,7 @@ func TestBytesLeaveTheWindowAsTheyArrive(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		require.False(t, b.hasRoomForBatch())
 		time.Sleep(time.Second)
-		require.EqualValues(t, minWindow, b.heldBytes.Load())
+		require.EqualValues(t, minWindow, b.bufferBytes.Load())
 		require.True(t, b.hasRoomForBatch())
 		cancel()
 		b.stop()

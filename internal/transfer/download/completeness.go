@@ -27,7 +27,7 @@ func (e *Engine) addTree(ctx context.Context, t *treeDownload, nodes iter.Seq2[e
 			t.results.addError(listing.NewUnreadableError(node.File))
 		}
 	}
-	err := e.restartSuperseded(ctx, t)
+	err := e.restartReplaced(ctx, t)
 	return errors.Join(err, listing.WrapUnfinished(t.unfinished))
 }
 

@@ -38,18 +38,14 @@ type fileJob struct {
 	references atomic.Int64
 	onFinish   func(*fileJob)
 
-	mutex        sync.Mutex
-	err          error // the first failure other than a missing extent
-	missing      missingSet
-	missingBytes atomic.Int64 // the total length of those extents
+	missing missingSet
+	mutex   sync.Mutex
+	err     error // the first failure other than a missing extent
 }
 
 // newFileJob returns a job that the transfer waits for. The caller must release the planner's reference, as startPlanner does.
 func (t *treeDownload) newFileJob(node exnode.ExNode, avoidedSites []exnode.Site, onFinish func(*fileJob)) *fileJob {
-	job := &fileJob{
-		transfer: t, node: node, localName: t.getLocalName(node.Path), avoidedSites: avoidedSites,
-		onFinish: onFinish, missing: missingSet{},
-	}
+	job := &fileJob{transfer: t, node: node, localName: t.getLocalName(node.Path), avoidedSites: avoidedSites, onFinish: onFinish}
 	job.references.Store(1)
 	t.jobs.Add(1)
 	return job
@@ -59,7 +55,7 @@ func (j *fileJob) startPlanner(plan func() error) {
 	j.transfer.planners.startTask(func() { j.releaseReference(plan()) })
 }
 
-// releaseReference drops one reference, recording the holder's error.
+// releaseReference drops one reference, recording its owner's error.
 func (j *fileJob) releaseReference(err error) {
 	j.mutex.Lock()
 	j.err = cmp.Or(j.err, err)
@@ -166,7 +162,7 @@ func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Exte
 
 // queueExtent may leave the work to probes, for which the caller must wait.
 func (j *fileJob) queueExtent(extent exnode.Extent, probes *errgroup.Group) {
-	if j.missingBytes.Load() < maxMissingBytes {
+	if j.missing.byteCount.Load() < maxMissingBytes {
 		j.queuePrefix(extent, extent.End())
 		return
 	}
@@ -178,7 +174,7 @@ func (j *fileJob) queueExtent(extent exnode.Extent, probes *errgroup.Group) {
 
 // queuePrefix queues extent up to endOffset in the file, unless it is found to be missing.
 func (j *fileJob) queuePrefix(extent exnode.Extent, endOffset int64) {
-	for start := extent.Offset; start < endOffset && !j.isMissing(extent); start += fetch.SectionBytes {
+	for start := extent.Offset; start < endOffset && !j.missing.hasExtent(j.node.Path, extent); start += fetch.SectionBytes {
 		var pieces []*piece
 		for offset := start; offset < min(start+fetch.SectionBytes, endOffset); offset += fetch.MaxRequestBytes {
 			pieces = append(pieces, j.newPiece(extent, offset, min(offset+fetch.MaxRequestBytes, endOffset), j.finishPiece))
@@ -198,26 +194,16 @@ func (j *fileJob) newPiece(extent exnode.Extent, offset, endOffset int64, onFini
 }
 
 func (j *fileJob) finishPiece(fetched *fetch.Range) {
-	switch {
-	case fetched.Err == nil:
-		j.countedBytes.Add(int64(len(fetched.Buffer)))
-		j.transfer.results.addTransferredBytes(int64(len(fetched.Buffer)))
-		if j.partial.IsOneWrite {
-			j.releaseSlot = j.transfer.slots.small.acquire()
-		}
-		j.releaseReference(j.partial.Write(fetched.Offset, fetched.Buffer))
-	case errors.Is(fetched.Err, fetch.ErrMissing):
-		j.mutex.Lock()
-		extent := newMissingExtent(j.node.Path, fetched.Extent)
-		if j.missing[extent] == nil {
-			j.missingBytes.Add(extent.Length)
-		}
-		j.missing[extent] = fetched.Err
-		j.mutex.Unlock()
-		j.releaseReference(nil)
-	default:
-		j.releaseReference(fetched.Err)
+	if fetched.Err != nil {
+		j.releaseReference(j.missing.addFailure(j.node.Path, fetched))
+		return
 	}
+	j.countedBytes.Add(int64(len(fetched.Buffer)))
+	j.transfer.results.addTransferredBytes(int64(len(fetched.Buffer)))
+	if j.partial.IsOneWrite {
+		j.releaseSlot = j.transfer.slots.small.acquire()
+	}
+	j.releaseReference(j.partial.Write(fetched.Offset, fetched.Buffer))
 }
 
 func (j *fileJob) getError() error {
@@ -226,14 +212,8 @@ func (j *fileJob) getError() error {
 	return j.err
 }
 
-func (j *fileJob) isMissing(extent exnode.Extent) bool {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	return j.missing[newMissingExtent(j.node.Path, extent)] != nil
-}
-
 // hasSucceeded is valid once the job has finished.
-func (j *fileJob) hasSucceeded() bool { return j.err == nil && len(j.missing) == 0 }
+func (j *fileJob) hasSucceeded() bool { return j.err == nil && j.missing.byteCount.Load() == 0 }
 
 // publishOrRestart finishes the job of a saved file. If another download has taken its partial file, a new job calls onResult.
 func (j *fileJob) publishOrRestart(ctx context.Context, onResult func(error)) {

@@ -103,7 +103,7 @@ func (f *follower) StartDelivery(ctx context.Context, delivery changefeed.Delive
 	}
 	f.startUnit(ctx, delivery, func(result deliveryResult) {
 		err := result.err
-		if err != nil && !isSuperseded(err) && connect.CodeOf(err) != connect.CodePermissionDenied {
+		if err != nil && !isObsolete(err) && connect.CodeOf(err) != connect.CodePermissionDenied {
 			f.recordError(delivery.Path, err)
 			err = changefeed.ErrAbandoned
 		}
@@ -111,8 +111,8 @@ func (f *follower) StartDelivery(ctx context.Context, delivery changefeed.Delive
 	})
 }
 
-// isSuperseded reports whether a delivery has failed because of a change that the feed will bring.
-func isSuperseded(err error) bool {
+// isObsolete reports whether a delivery has failed because of a change that the feed will bring.
+func isObsolete(err error) bool {
 	code := connect.CodeOf(err)
 	return errors.Is(err, fetch.ErrContentReplaced) || code == connect.CodeAborted && !errors.Is(err, errOtherVersion) || code == connect.CodeNotFound
 }

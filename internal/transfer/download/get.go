@@ -77,11 +77,11 @@ func (e *Engine) addRemoteTree(ctx context.Context, t *treeDownload) error {
 	return err
 }
 
-// restartSuperseded downloads the new content of files that were replaced after they were listed.
-func (e *Engine) restartSuperseded(ctx context.Context, t *treeDownload) error {
+// restartReplaced downloads the new content of files that were replaced after they were listed.
+func (e *Engine) restartReplaced(ctx context.Context, t *treeDownload) error {
 	for restartCount := 0; ; restartCount++ {
 		t.jobs.Wait()
-		paths := t.results.takeSuperseded()
+		paths := t.results.takeReplaced()
 		if len(paths) == 0 {
 			return nil
 		}

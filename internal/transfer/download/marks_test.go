@@ -11,7 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 )
 
-func TestSubscriberSaysOnceThatItWithholdsAMarkedFile(t *testing.T) {
+func TestSubscriberSaysOnceThatItPostponesAMarkedFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newScriptFixture(t)
 		f.files.OnMessage = func(message proto.Message) error {

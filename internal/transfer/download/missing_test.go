@@ -21,7 +21,7 @@ func TestStreamNamesExtentsThatAreCorruptAfterTheirFirstBlock(t *testing.T) {
 			for _, replica := range extent.Replicas {
 				f.CorruptBlock(replica, 7)
 			}
-			expected = append(expected, newMissingExtent("/a", extent))
+			expected = append(expected, exnode.MissingExtent{Path: "/a", Offset: extent.Offset, Length: extent.Length})
 		}
 		for _, output := range []io.Writer{io.Discard, httptest.NewRecorder()} {
 			_, err := f.openReader(file).WriteRange(t.Context(), output, 0, file.Size)

@@ -285,7 +285,7 @@ func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	case errors.Is(err, syscall.EISDIR) && f.tree.MoveEntry(name, f.tree.FindNumberedName(name, delivery.Version)) == nil: // an earlier output had the name
-	case isSuperseded(err):
+	case isObsolete(err):
 	default:
 		f.reportDelay(delivery, err)
 	}

@@ -18,7 +18,7 @@ func TestExtentWithACorruptMiddleBlockIsNamedAfterManyMissingOnes(t *testing.T) 
 		_, err := f.getRun(Options{})
 		var missing *exnode.MissingExtentsError
 		require.ErrorAs(t, err, &missing)
-		require.Equal(t, newMissingExtent("/run/a", stored), missing.Extents[len(missing.Extents)-1])
+		require.Equal(t, exnode.MissingExtent{Path: "/run/a", Offset: stored.Offset, Length: stored.Length}, missing.Extents[len(missing.Extents)-1])
 
 		_, err = f.openReader(file).WriteRange(t.Context(), io.Discard, 0, file.Size)
 		var streamed *exnode.MissingExtentsError

@@ -289,7 +289,7 @@ func TestFollowerAppliesANewModeInAPublishedOutput(t *testing.T) {
 	})
 }
 
-func TestFollowerFailsAndWithholdsAnOutputWithAnUnreadableFile(t *testing.T) {
+func TestFollowerFailsAndLeavesOutAnOutputWithAnUnreadableFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newScriptFixture(t)
 		f.runScript("publish /run/plt/a=1 /run/plt/b=2; hide /run/plt/b")

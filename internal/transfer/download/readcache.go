@@ -121,9 +121,9 @@ func (f *cachedFile) getGapEnd(offset int64) int64 {
 	return f.size
 }
 
-// fitToMemory shortens length to what a reader that holds heldBytes may take. It returns zero if that is less than a block.
-func (c *readCache) fitToMemory(length, heldBytes int64) int64 {
-	allowance := c.engine.buffers.GetAllowance(heldBytes)
+// fitToMemory shortens length to what a reader that holds bufferBytes may take. It returns zero if that is less than a block.
+func (c *readCache) fitToMemory(length, bufferBytes int64) int64 {
+	allowance := c.engine.buffers.GetAllowance(bufferBytes)
 	if allowance < exnode.BlockSize {
 		return 0
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -107,49 +106,4 @@ func (r *Reader) loadRemovedExtents(ctx context.Context, offset int64) bool {
 	page, err := r.cache.engine.catalog.ReadRemovedExtentPage(ctx, r.entry.Content, known[0], offset)
 	r.getExtentIndex().addPages(page.Extents)
 	return err == nil
-}
-
-// findLaterMissing extends known with the extents up to end that cannot be read. After searchTime
-// it tries only the first block of each. The error says so if the search was not complete.
-func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExtentsError, end int64, searchTime time.Duration) error {
-	missing, extents := missingSet{}, r.getExtentIndex()
-	var offset int64
-	for _, extent := range known.Extents {
-		missing[extent], offset = known.Cause, extent.Offset+extent.Length
-	}
-	var mutex sync.Mutex
-	var hasFailedProbe bool // guarded by mutex
-	startedAt, isComplete := time.Now(), true
-	recordProbe := func(probe *fetch.Range) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		hasFailedProbe = collectMissing(missing, r.entry.Path, probe) != nil || hasFailedProbe
-	}
-	isMissing := func(extent exnode.Extent) bool {
-		mutex.Lock()
-		defer mutex.Unlock()
-		return missing[newMissingExtent(r.entry.Path, extent)] != nil
-	}
-	probes := startBatcher(ctx, r.cache.engine)
-	for offset < end {
-		extent, err := extents.findExtent(ctx, offset)
-		if err != nil {
-			isComplete = false
-			break
-		}
-		probeEnd := min(end, extent.End())
-		if time.Since(startedAt) > searchTime {
-			probeEnd, isComplete = offset+1, false
-		}
-		for ; offset < probeEnd && !isMissing(extent); offset += fetch.MaxRequestBytes {
-			probes.addSection(&piece{
-				Range: fetch.Range{Content: r.entry.Content, Extent: extent, Offset: offset}, length: min(fetch.MaxRequestBytes, probeEnd-offset), onFinish: recordProbe,
-			})
-		}
-		offset = extent.End()
-	}
-	if probes.stop(); hasFailedProbe || !isComplete {
-		return fmt.Errorf("%w; not all later extents were checked", missing.toError())
-	}
-	return missing.toError()
 }

@@ -23,13 +23,13 @@ type resultCollector struct {
 	progress   Progress
 	result     Result
 	missing    missingSet
-	superseded []string
+	replaced   []string
 	errs       []error
 	errorCount int
 }
 
 func newResultCollector(onProgress func(Progress), onNotice func(message string)) *resultCollector {
-	return &resultCollector{onProgress: onProgress, onNotice: onNotice, missing: missingSet{}}
+	return &resultCollector{onProgress: onProgress, onNotice: onNotice}
 }
 
 func (c *resultCollector) update(change func()) {
@@ -75,12 +75,12 @@ func (c *resultCollector) addDeliveredFiles(fileCount, byteCount int64) {
 	})
 }
 
-func (c *resultCollector) addSuperseded(remotePath string) {
-	c.update(func() { c.superseded = append(c.superseded, remotePath) })
+func (c *resultCollector) addReplaced(remotePath string) {
+	c.update(func() { c.replaced = append(c.replaced, remotePath) })
 }
 
-func (c *resultCollector) takeSuperseded() (remotePaths []string) {
-	c.update(func() { remotePaths, c.superseded = c.superseded, nil })
+func (c *resultCollector) takeReplaced() (remotePaths []string) {
+	c.update(func() { remotePaths, c.replaced = c.replaced, nil })
 	return remotePaths
 }
 
@@ -91,9 +91,7 @@ func (c *resultCollector) addError(err error) {
 	}
 	c.update(func() {
 		if missing, isMissing := errors.AsType[*exnode.MissingExtentsError](err); isMissing {
-			for _, extent := range missing.Extents {
-				c.missing[extent] = missing.Cause
-			}
+			c.missing.addExtents(missing.Cause, missing.Extents...)
 			return
 		}
 		c.errorCount++

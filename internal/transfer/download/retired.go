@@ -41,7 +41,7 @@ func (m *mirror) ListSubdirectories(remotePath string) (paths []string, hasCopy 
 	return paths, true
 }
 
-// retireEntry moves a copy to a name that the catalog never gives. What arrives at successorPath supersedes its entries.
+// retireEntry moves a copy to a name that the catalog never gives. What arrives at successorPath replaces its entries.
 func (m *mirror) retireEntry(remotePath, successorPath string, version exnode.Version) error {
 	m.discardPrefetchesBelow(remotePath)
 	name, successorName := m.getDirectoryName(remotePath), m.getDirectoryName(successorPath)
@@ -76,7 +76,7 @@ func (m *mirror) pruneDueCopies(hasActiveUploads bool) {
 
 func (m *mirror) pruneCopy(formerName string, isFinal bool) {
 	retired := m.retired[formerName]
-	m.reportError(m.tree.PruneSuperseded(formerName, retired.name))
+	m.reportError(m.tree.PruneReplaced(formerName, retired.name))
 	if retired.successorName != retired.name {
 		m.reportError(m.tree.PruneDuplicates(formerName, retired.successorName))
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/list"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -99,23 +98,13 @@ func (s *segment) waitForBytes(ctx context.Context, remotePath string, offset, e
 		return nil, fmt.Errorf("%q: %w", remotePath, s.err)
 	}
 	end = min(end, s.end)
-	verifiedEnd, missing := end, missingSet{}
+	verifiedEnd, missing := end, new(missingSet)
 	var err error
 	for _, failed := range s.failed {
 		if failed.Offset < end && offset < failed.Offset+int64(len(failed.Buffer)) {
 			verifiedEnd = min(verifiedEnd, max(offset, failed.Offset))
-			err = cmp.Or(err, collectMissing(missing, remotePath, failed))
+			err = cmp.Or(err, missing.addFailure(remotePath, failed))
 		}
 	}
 	return s.buffer[offset-s.offset : verifiedEnd-s.offset], cmp.Or(err, missing.toError())
-}
-
-// collectMissing adds the range's extent to missing if it is, and returns any other error.
-func collectMissing(missing missingSet, remotePath string, fetched *fetch.Range) error {
-	if errors.Is(fetched.Err, fetch.ErrMissing) {
-		missing[newMissingExtent(remotePath, fetched.Extent)] = fetched.Err
-	} else if fetched.Err != nil {
-		return fmt.Errorf("%q: %w", remotePath, fetched.Err)
-	}
-	return nil
 }

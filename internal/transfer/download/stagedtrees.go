@@ -98,7 +98,7 @@ func (t *treeDownload) addStagedEntry(ctx context.Context, entry listing.Entry, 
 			entry.Path = listing.ReplaceRoot(entry.Path, outputPath, addNameSuffix(outputPath, suffix))
 		}
 		t.writeEntry(ctx, t.catalog.newExNode(ctx, entry), isSelected, func(err error) {
-			if !isSuperseded(err) {
+			if !isObsolete(err) {
 				t.recordError(entry.Path, err)
 			}
 		})

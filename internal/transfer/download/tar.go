@@ -138,8 +138,8 @@ func (a *tarArchive) queueSection(ctx context.Context, file exnode.File, extent 
 		pieces = append(pieces, &piece{
 			Range: fetch.Range{Content: file.Content, Extent: extent, Offset: offset}, length: length,
 			onFinish: func(fetched *fetch.Range) {
-				missing := missingSet{}
-				item.err = cmp.Or(collectMissing(missing, file.Path, fetched), missing.toError())
+				var missing missingSet
+				item.err = cmp.Or(missing.addFailure(file.Path, fetched), missing.toError())
 				item.data = acquireBuffer(length)
 				copy(item.data, fetched.Buffer)
 				close(item.done)

@@ -262,7 +262,7 @@ func affectsEveryFile(err error) bool {
 func (t *treeDownload) recordError(remotePath string, err error) {
 	switch {
 	case errors.Is(err, fetch.ErrContentReplaced):
-		t.results.addSuperseded(remotePath)
+		t.results.addReplaced(remotePath)
 	case affectsEveryFile(err), errors.Is(err, fetch.ErrCutOff):
 		t.abort(err)
 	default:

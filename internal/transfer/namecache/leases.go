@@ -84,7 +84,7 @@ func (c *Cache) requestLease(s scope) *request {
 }
 
 func (c *Cache) newRevalidation() *pb.RevalidateRequest {
-	return &pb.RevalidateRequest{Path: []byte(c.config.Root), AfterRevision: c.revision, HolderId: c.holderID}
+	return &pb.RevalidateRequest{Path: []byte(c.config.Root), AfterRevision: c.revision, HolderId: c.cacheID}
 }
 
 // waitUntilAcknowledgeable must precede the sending of a result of newRevalidation.
@@ -125,7 +125,7 @@ func (c *Cache) dropOutdated(request *pb.RevalidateRequest, response *pb.Revalid
 	for _, message := range response.GetOutdated() {
 		outdated[scope{string(message.GetPath()), message.GetIsTree()}] = true
 		if message.GetIsTree() { // no other change takes a directory from its path
-			c.acknowledgeAt = c.heldUntil
+			c.acknowledgeAt = c.subleasedUntil
 		}
 	}
 	c.directories.removeOutdated(outdated)

@@ -46,12 +46,12 @@ type Config struct {
 
 // Cache is safe for concurrent use. Its methods take canonical paths at or below the root, and return Connect errors.
 type Cache struct {
-	config   Config
-	reader   listing.Reader
-	holderID []byte
-	ctx      context.Context // of the background requests
-	cancel   context.CancelFunc
-	workers  sync.WaitGroup
+	config  Config
+	reader  listing.Reader
+	cacheID []byte
+	ctx     context.Context // of the background requests
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
 
 	mutex       sync.Mutex
 	directories directoryTable
@@ -63,8 +63,8 @@ type Cache struct {
 	// revision is the last whose changes have been applied to directories and loads.
 	revision   uint64
 	isWatching bool
-	// heldUntil is the end of the latest hold. No request may carry revision before acknowledgeAt.
-	heldUntil, acknowledgeAt time.Time
+	// subleasedUntil is the end of the latest sublease. No request may carry revision before acknowledgeAt.
+	subleasedUntil, acknowledgeAt time.Time
 }
 
 // Open returns an empty cache, which the caller must close.
@@ -76,7 +76,7 @@ func Open(ctx context.Context, config Config) (*Cache, error) {
 	}
 	c := &Cache{
 		config: config, reader: listing.Reader{Files: config.Files, SkipLeaseWait: true, InPlace: config.IncludeMarkers},
-		holderID:    []byte(rand.Text()),
+		cacheID:     []byte(rand.Text()),
 		directories: directoryTable{byPath: map[string]*directory{}, maxEntries: config.MaxEntries},
 		planner:     loadPlanner{root: config.Root, maxEntries: config.MaxEntries / 2, history: map[string]*missHistory{}},
 		loads:       map[scope]*load{}, leases: map[scope]*lease{}, revision: response.GetRevision(),
@@ -89,14 +89,14 @@ func Open(ctx context.Context, config Config) (*Cache, error) {
 func (c *Cache) Close() {
 	c.mutex.Lock()
 	c.cancel()
-	holdsLeases, heldUntil := c.isWatching, c.heldUntil
+	hasLeases, subleasedUntil := c.isWatching, c.subleasedUntil
 	c.mutex.Unlock()
 	c.workers.Wait()
-	if holdsLeases {
-		time.Sleep(time.Until(heldUntil))
+	if hasLeases {
+		time.Sleep(time.Until(subleasedUntil))
 		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 		defer cancel()
-		_, _ = c.config.Files.Revalidate(ctx, &pb.RevalidateRequest{Path: []byte(c.config.Root), HolderId: c.holderID, Release: true})
+		_, _ = c.config.Files.Revalidate(ctx, &pb.RevalidateRequest{Path: []byte(c.config.Root), HolderId: c.cacheID, Release: true})
 	}
 }
 

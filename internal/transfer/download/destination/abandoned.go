@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"path"
 	"regexp"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,21 +26,17 @@ func (t *Tree) getOwnerTag() string {
 
 // RemoveAbandoned deletes the incomplete entries that [Options.Owner] has in one directory, except those that belong to a base name in keptNames.
 func (t *Tree) RemoveAbandoned(directoryName string, keptNames []string) error {
-	directory, err := t.openDirectory(directoryName)
+	children, err := t.readChildren(directoryName)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	defer directory.Close()
 	keptPrefixes := map[string]bool{}
 	for _, name := range keptNames {
 		keptPrefixes[formatHiddenPrefix(name)] = true
 	}
-	names, err := directory.Readdirnames(-1)
-	for _, name := range names {
-		if match := incompletePattern.FindStringSubmatch(name); match != nil && match[2]+match[3] == t.getOwnerTag() && !keptPrefixes[match[1]] {
-			err = cmp.Or(err, t.removeTree(path.Join(directoryName, name)))
+	for _, child := range children {
+		if match := incompletePattern.FindStringSubmatch(child.Name()); match != nil && match[2]+match[3] == t.getOwnerTag() && !keptPrefixes[match[1]] {
+			err = cmp.Or(err, t.removeTree(path.Join(directoryName, child.Name())))
 		}
 	}
 	return err
@@ -49,29 +44,26 @@ func (t *Tree) RemoveAbandoned(directoryName string, keptNames []string) error {
 
 // RemoveOrphanedPartials deletes the abandoned partial files and pieces below the directory name, except those of keptNames.
 func (t *Tree) RemoveOrphanedPartials(name string, keptNames map[string]bool) {
-	isKept := map[string]bool{} // by the hidden prefix, with its directory
+	isKept := map[string]bool{} // by the partial prefix, with its directory
 	for keptName := range keptNames {
 		isKept[path.Join(path.Dir(keptName), formatPartialPrefix(path.Base(keptName)))] = true
 	}
-	for directories := []string{name}; len(directories) > 0; directories = directories[1:] {
-		children, _ := t.readChildren(directories[0]) // what stays only takes space
-		for _, child := range children {
-			switch prefix := findPartialPrefix(child.Name()); {
-			case prefix == "" && child.IsDir():
-				directories = append(directories, path.Join(directories[0], child.Name()))
-			case prefix != "" && !isKept[path.Join(directories[0], prefix)]:
-				t.removeOrphan(path.Join(directories[0], child.Name()), child.Name()[len(prefix):])
-			}
+	t.walkTree(name, func(childName string, _ bool) bool {
+		prefix := parseHiddenName(path.Base(childName)).prefix
+		if prefix != "" && !isKept[path.Join(path.Dir(childName), prefix)] {
+			t.removeHidden(childName)
 		}
-	}
+		return prefix == ""
+	})
 }
 
-// removeOrphan takes a hidden entry, and the part of its name after the partial prefix.
-func (t *Tree) removeOrphan(name, suffix string) {
+// removeHidden deletes an abandoned partial file, or a directory of pieces. What stays only takes space.
+func (t *Tree) removeHidden(name string) {
 	_ = t.withParent(name, func(hidden entry) error {
-		if strings.HasPrefix(suffix, piecesSuffix) {
+		switch parseHiddenName(hidden.name).kind {
+		case piecesSuffix:
 			t.removeFlatDirectory(hidden)
-		} else if !strings.HasPrefix(suffix, temporarySuffix) {
+		case partialKind:
 			file, _ := t.unlinkAbandoned(hidden)
 			file.Close()
 		}

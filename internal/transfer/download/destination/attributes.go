@@ -116,3 +116,7 @@ func (t *Tree) changeParent(target entry, change func() error) error {
 	}
 	return change()
 }
+
+func (t *Tree) setAttributes(name string, attributes exnode.Attributes) error {
+	return t.withParent(name, func(target entry) error { return t.updateAttributes(target, target.name, attributes) })
+}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -57,9 +56,7 @@ func (t *Tree) hasOtherContent(name string, stat unix.Stat_t) (isOther bool) {
 		if !log.hasRecord(newDetailRecord(stat, "shift", shift)) {
 			continue
 		}
-		if t.testFile(name, func(file *os.File) bool {
-			return log.hasRecord(newDetailRecord(stat, "content", summarizeFile(file, stat.Size, shift).digest))
-		}) {
+		if log.hasRecord(newDetailRecord(stat, "content", t.readDigest(name, stat, shift))) {
 			log.addRecords(newChangeTimeRecord(stat))
 			return false
 		}
@@ -68,17 +65,20 @@ func (t *Tree) hasOtherContent(name string, stat unix.Stat_t) (isOther bool) {
 	return isOther
 }
 
-// testFile is false if the file name cannot be opened.
-func (t *Tree) testFile(name string, test func(*os.File) bool) (result bool) {
-	_ = t.withParent(name, func(target entry) error {
-		file, err := target.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
-		if err == nil {
+// readDigest returns the digest of a regular file's contentSummary, or the target of a symlink. It returns "" if it cannot read that.
+func (t *Tree) readDigest(name string, stat unix.Stat_t, shift int) (digest string) {
+	if hasType(stat, unix.S_IFLNK) {
+		_ = t.withParent(name, func(link entry) error {
+			digest = link.readLink()
+			return nil
+		})
+	} else if hasType(stat, unix.S_IFREG) {
+		if file, err := t.openFile(name); err == nil {
 			defer file.Close()
-			result = test(file)
+			digest = summarizeFile(file, stat.Size, shift).digest
 		}
-		return err
-	})
-	return result
+	}
+	return digest
 }
 
 // summarizeContent takes a file that has extents. It reads file only if an extent but the last has another length than 1<<shift.

@@ -124,37 +124,21 @@ func (t *Tree) HasEditedFile(name string) bool {
 	startTime := log.startTime
 	log.mutex.Unlock()
 	stat, err := t.statEntry(name)
-	if err != nil {
-		return false
-	}
-	if time.Unix(stat.Ctim.Unix()).Before(startTime) {
-		if parent, err := t.ensureDirectory(path.Dir(name)); err == nil && !parent.mayBeMovedIn.Load() && !t.wasReplaced(path.Dir(name)) {
-			return false
-		}
-	}
-	return t.HasUserFile(name)
+	return err == nil && (!time.Unix(stat.Ctim.Unix()).Before(startTime) || t.wasReplaced(path.Dir(name))) && t.HasUserFile(name)
 }
 
-// wasReplaced reports whether a directory that is in use, or one above it, has given its name to another since the log began.
-func (t *Tree) wasReplaced(name string) (isReplaced bool) {
-	for ; name != RootName && !isReplaced; name = path.Dir(name) {
-		if err := t.withEntry(name, func(directory entry) error {
-			isReplaced = t.wasChangedSinceStart(directory)
-			return nil
-		}); err != nil {
-			return true
-		}
-	}
-	return isReplaced
+// wasReplaced reports whether a directory, or one above it, may have got its name since the log began.
+func (t *Tree) wasReplaced(name string) bool {
+	return name != RootName && (t.wasChangedSinceStart(name) || t.wasReplaced(path.Dir(name)))
 }
 
 // wasChangedSinceStart must precede the first write in an existing directory. The move of a directory changes only its own ctime.
-func (t *Tree) wasChangedSinceStart(directory entry) bool {
+func (t *Tree) wasChangedSinceStart(directoryName string) bool {
 	log := t.options.DeliveryLog
 	if log == nil {
 		return false
 	}
-	stat, err := directory.stat()
+	stat, err := t.statEntry(directoryName)
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if err != nil || log.startTime.IsZero() {

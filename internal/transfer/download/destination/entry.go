@@ -34,7 +34,7 @@ func (t *Tree) validateName(name string) error {
 
 func checkReservedName(name string) error {
 	// An upload of an interrupted download contains partial files, which would collide with this download's own.
-	if findPartialPrefix(path.Base(name)) != "" {
+	if parseHiddenName(path.Base(name)).prefix != "" {
 		return fmt.Errorf(`name %q is reserved for incomplete downloads; exclude ".depotfs-*"`, name)
 	}
 	if foldName(path.Base(name)) == StateDirectoryName {
@@ -96,6 +96,12 @@ func (e entry) getSibling(name string) entry {
 	return e
 }
 
+// getName returns the entry's name in the Tree.
+func (e entry) getName() string { return path.Join(e.parentName, e.name) }
+
+// getChild takes a hidden directory, which is no symlink.
+func (e entry) getChild(name string) entry { return e.getSibling(e.name + "/" + name) }
+
 // call runs a system call on the parent's descriptor, and names the entry in its error.
 func (e entry) call(operation string, systemCall func(parent int) error) error {
 	for {
@@ -150,9 +156,6 @@ func (e entry) remove() error {
 	return e.call("remove", func(parent int) error { return unix.Unlinkat(parent, e.name, 0) })
 }
 
-// discardDirectory removes an empty directory. A share that forbids removals keeps it, which does no harm.
-func (e entry) discardDirectory() { _ = e.removeDirectory() }
-
 func (e entry) removeDirectory() error {
 	return e.call("remove", func(parent int) error { return unix.Unlinkat(parent, e.name, unix.AT_REMOVEDIR) })
 }
@@ -179,4 +182,42 @@ func (e entry) readLink() string {
 
 func hasType(stat unix.Stat_t, fileType uint64) bool {
 	return uint64(stat.Mode)&unix.S_IFMT == fileType
+}
+
+// openFile opens an entry for reading. O_NONBLOCK keeps a pipe of that name from blocking the call.
+func (t *Tree) openFile(name string) (file *os.File, err error) {
+	err = t.withParent(name, func(target entry) (err error) {
+		file, err = target.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
+		return err
+	})
+	return file, err
+}
+
+// HasEntry reports whether name exists, and is reached through no symlink.
+func (t *Tree) HasEntry(name string) bool {
+	_, err := t.statEntry(name)
+	return err == nil
+}
+
+func (t *Tree) statEntry(name string) (stat unix.Stat_t, err error) {
+	err = t.withParent(name, func(target entry) (err error) {
+		stat, err = target.stat()
+		return err
+	})
+	return stat, err
+}
+
+func (t *Tree) statDirectory(name string) (_ exnode.Attributes, isDirectory bool) {
+	stat, err := t.statEntry(name)
+	return exnode.Attributes{Mode: getPermissions(stat), ModTime: getModTime(stat)}, err == nil && hasType(stat, unix.S_IFDIR)
+}
+
+// IsAbsent reports whether name does not exist below localPath, or would be reached through a symlink or a file.
+func IsAbsent(localPath, name string) bool {
+	root, err := os.OpenFile(localPath, searchOnly|unix.O_DIRECTORY, 0)
+	if err == nil {
+		defer root.Close()
+		_, err = (&Tree{root: root}).statEntry(name)
+	}
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP)
 }

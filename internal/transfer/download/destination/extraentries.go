@@ -36,16 +36,14 @@ func (t *Tree) HasChildren(name string) bool {
 
 // ListExtraEntries returns the outermost entries below the directory name that isExtra selects, except those of running downloads.
 func (t *Tree) ListExtraEntries(name string, isExtra func(name string, isDirectory bool) bool) (extras []string) {
-	children, _ := t.readChildren(name) // what cannot be listed cannot be moved either
-	for _, child := range children {
-		switch childName := path.Join(name, child.Name()); {
-		case checkReservedName(childName) != nil:
-		case isExtra(childName, child.IsDir()):
+	t.walkTree(name, func(childName string, isDirectory bool) bool {
+		isReserved := checkReservedName(childName) != nil
+		if !isReserved && isExtra(childName, isDirectory) {
 			extras = append(extras, childName)
-		case child.IsDir():
-			extras = append(extras, t.ListExtraEntries(childName, isExtra)...)
+			return false
 		}
-	}
+		return !isReserved
+	})
 	return extras
 }
 

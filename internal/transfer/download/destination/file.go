@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -87,9 +88,10 @@ func (t *Tree) IsIdentical(ctx context.Context, name string, node exnode.ExNode)
 	return t.compareFile(ctx, name, node.Size, node.CheckedExtents(), func(int64) {}, func(entry, *os.File) error { return nil })
 }
 
+// compareFile returns the result of onIdentical if name is a regular file of size bytes that has extents.
 func (t *Tree) compareFile(ctx context.Context, name string, size int64, extents extentSeq, onMatch func(int64),
 	onIdentical func(entry, *os.File) error,
-) (bool, error) {
+) (isIdentical bool, _ error) {
 	if stat, err := t.statEntry(name); err != nil || !hasType(stat, unix.S_IFREG) || stat.Size != size {
 		return false, nil
 	}
@@ -114,10 +116,7 @@ func (t *Tree) compareExtents(ctx context.Context, file io.ReaderAt, extents ext
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for extent, err := range extents {
-		if err == nil {
-			err = ctx.Err()
-		}
-		if err != nil {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			group.Go(func() error { return err })
 			break
 		}

@@ -3,7 +3,6 @@ package destination
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"path"
 	"path/filepath"
 
@@ -41,23 +40,19 @@ func (t *Tree) prepareLabels() {
 	}
 }
 
-// readLabel returns nil if file has no such attribute.
-func readLabel(file *os.File, attribute string) []byte {
+// readLabel returns nil if the file or directory name has no such attribute.
+func (t *Tree) readLabel(name, attribute string) []byte {
 	const maxLabelSize = 64
+	file, err := t.openFile(name)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
 	label := make([]byte, maxLabelSize)
 	if length, err := unix.Fgetxattr(int(file.Fd()), attribute, label); err == nil {
 		return label[:length]
 	}
 	return nil
-}
-
-func (t *Tree) readDirectoryLabel(name, attribute string) []byte {
-	directory, err := t.openDirectory(name)
-	if err != nil {
-		return nil
-	}
-	defer directory.Close()
-	return readLabel(directory, attribute)
 }
 
 func (t *Tree) setDirectoryLabel(name, attribute string, label []byte) {
@@ -69,7 +64,7 @@ func (t *Tree) setDirectoryLabel(name, attribute string, label []byte) {
 
 // GetOutputLabel returns the argument of the last [Tree.SetOutputLabel] of any download for the directory name, or "".
 func (t *Tree) GetOutputLabel(name string) string {
-	return string(t.readDirectoryLabel(name, outputAttribute))
+	return string(t.readLabel(name, outputAttribute))
 }
 
 // SetOutputLabel records that the directory name is the copy of one version of a published output.
@@ -93,21 +88,14 @@ func (t *Tree) setLinkLabel(name, target string) {
 }
 
 // hasValidLabel reports whether the file or symlink name is as some download has left it. It reads all of a labelled file.
-func (t *Tree) hasValidLabel(name string, stat unix.Stat_t) (isValid bool) {
+func (t *Tree) hasValidLabel(name string, stat unix.Stat_t) bool {
 	if hasType(stat, unix.S_IFLNK) {
-		_ = t.withParent(name, func(link entry) error {
-			record := newNameRecord(link.readLink())
-			isValid = bytes.Equal(record[:], t.readDirectoryLabel(path.Dir(name), formatLinkAttribute(name)))
-			return nil
-		})
-		return isValid
+		record := newNameRecord(t.readDigest(name, stat, 0))
+		return bytes.Equal(record[:], t.readLabel(path.Dir(name), formatLinkAttribute(name)))
+	} else if !hasType(stat, unix.S_IFREG) {
+		return false
 	}
-	return hasType(stat, unix.S_IFREG) && t.testFile(name, func(file *os.File) bool {
-		label := readLabel(file, contentAttribute)
-		if len(label) == 0 || label[0] > maxExtentShift {
-			return false
-		}
-		summary := summarizeFile(file, stat.Size, int(label[0]))
-		return summary.digest != "" && bytes.Equal(label, encodeContentLabel(name, stat.Mtim.Sec, summary))
-	})
+	label := t.readLabel(name, contentAttribute)
+	return len(label) > 0 && label[0] <= maxExtentShift &&
+		bytes.Equal(label, encodeContentLabel(name, stat.Mtim.Sec, contentSummary{int(label[0]), t.readDigest(name, stat, int(label[0]))}))
 }

@@ -124,7 +124,7 @@ func (t *Tree) probeNames(claimed entry, otherName string) (isSame bool, err err
 	if err := t.changeParent(probe, func() error { return probe.makeDirectory(ownerAccess) }); err != nil {
 		return false, err
 	}
-	defer probe.discardDirectory()
+	defer probe.removeDirectory() //nolint:errcheck // a share that forbids removals keeps it, which does no harm
 	other := entry{rootPath: probe.getPath(), name: otherName}
 	if other.parent, err = probe.openDescriptor(searchOnly|unix.O_DIRECTORY, 0); err != nil {
 		return false, err
@@ -133,7 +133,7 @@ func (t *Tree) probeNames(claimed entry, otherName string) (isSame bool, err err
 	if err := other.makeDirectory(ownerAccess); err != nil {
 		return false, err
 	}
-	defer other.discardDirectory()
+	defer other.removeDirectory() //nolint:errcheck // a share that forbids removals keeps it, which does no harm
 	_, lookupErr := other.getSibling(claimed.name).stat()
 	return lookupErr == nil, nil
 }

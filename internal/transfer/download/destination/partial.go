@@ -207,18 +207,17 @@ func (p *Partial) prepareWrites() {
 	}
 }
 
-func (p *Partial) getFinalPath() string { return filepath.Join(p.tree.root.Name(), p.name) }
-
 // describeError names the final path, which the user knows, instead of the hidden one.
 func (p *Partial) describeError(err error) error {
-	switch {
-	case err == nil:
+	if err == nil {
 		return nil
+	}
+	switch finalPath := filepath.Join(p.tree.root.Name(), p.name); {
 	case errors.Is(err, syscall.ESTALE): // on NFS, another host has removed the file
-		return fmt.Errorf("write %s: %w", p.getFinalPath(), ErrPartialLost)
+		return fmt.Errorf("write %s: %w", finalPath, ErrPartialLost)
 	case p.isStaged:
-		return fmt.Errorf("write %s by way of %s: %w", p.getFinalPath(), os.TempDir(), removePath(err))
+		return fmt.Errorf("write %s by way of %s: %w", finalPath, os.TempDir(), removePath(err))
 	default:
-		return fmt.Errorf("write %s: %w", p.getFinalPath(), removePath(err))
+		return fmt.Errorf("write %s: %w", finalPath, removePath(err))
 	}
 }

@@ -64,7 +64,7 @@ func (t *Tree) OpenSharedPartial(name, contentKey string, mode fs.FileMode, size
 
 // joinDirectory sets p.file if directory has one. Otherwise that has been published, and the markers go.
 func (p *SharedPartial) joinDirectory(directory entry) error {
-	children, err := p.tree.readChildren(path.Join(directory.parentName, directory.name))
+	children, err := p.tree.readChildren(directory.getName())
 	if isGone(err) {
 		return nil
 	} else if err != nil {
@@ -77,7 +77,7 @@ func (p *SharedPartial) joinDirectory(directory entry) error {
 		}
 	}
 	for _, child := range children {
-		if hidden := directory.getSibling(directory.name + "/" + child.Name()); !strings.Contains(child.Name(), ".") {
+		if hidden := directory.getChild(child.Name()); !strings.Contains(child.Name(), ".") {
 			if p.file, err = hidden.open(os.O_RDWR, 0); err == nil {
 				p.hiddenName = hidden.name
 			} else if isGone(err) {
@@ -87,7 +87,7 @@ func (p *SharedPartial) joinDirectory(directory entry) error {
 		}
 	}
 	for _, child := range children {
-		_ = directory.getSibling(directory.name + "/" + child.Name()).remove() // another shard may be removing it too
+		_ = directory.getChild(child.Name()).remove() // another shard may be removing it too
 	}
 	return nil
 }
@@ -100,7 +100,7 @@ func (p *SharedPartial) createDirectory(directory entry, size int64) error {
 	if err := p.tree.changeParent(private, func() error { return private.makeDirectory(ownerAccess) }); err != nil {
 		return err
 	}
-	file, err := private.getSibling(private.name+"/"+generateNameSuffix()).open(os.O_RDWR|os.O_CREATE|os.O_EXCL, p.mode)
+	file, err := private.getChild(generateNameSuffix()).open(os.O_RDWR|os.O_CREATE|os.O_EXCL, p.mode)
 	if err == nil {
 		_, err = file.WriteAt(zeroBlock[:1], size-1) // no shard may change the size once another writes
 		err = cmp.Or(err, file.Close())
@@ -168,33 +168,26 @@ func (p *SharedPartial) FinishPiece(attributes exnode.Attributes) error {
 	}
 	return p.tree.withEntry(p.name, func(final entry) error {
 		p.tree.removeFlatDirectory(final.getSibling(path.Dir(p.hiddenName)))
-		names, err := p.tree.listPartialNames(p.name)
-		for _, name := range names {
+		for _, name := range p.tree.listHiddenNames(p.name, partialKind) {
 			p.absorbPartial(final.getSibling(name))
 		}
-		return err
+		return nil
 	})
 }
 
 // removeFlatDirectory removes a directory of files. One that stays does no harm, and another download may be removing it too.
 func (t *Tree) removeFlatDirectory(directory entry) {
-	children, _ := t.readChildren(path.Join(directory.parentName, directory.name))
+	children, _ := t.readChildren(directory.getName())
 	for _, child := range children {
-		_ = directory.getSibling(directory.name + "/" + child.Name()).remove()
+		_ = directory.getChild(child.Name()).remove()
 	}
 	_ = t.changeParent(directory, directory.removeDirectory)
 }
 
 // removePieces takes a file that is whole. It removes what shards had written of any version when its directory was read.
 func (t *Tree) removePieces(name string, final entry) {
-	parent, err := t.ensureDirectory(path.Dir(name))
-	if err != nil {
-		return
-	}
-	if contents, _ := parent.getContents(); len(contents.pieceNames) > 0 { // the claim of name has returned the error
-		for _, pieceName := range contents.pieceNames[formatPartialPrefix(final.name)] {
-			t.removeFlatDirectory(final.getSibling(pieceName))
-		}
+	for _, pieceName := range t.listHiddenNames(name, piecesSuffix) {
+		t.removeFlatDirectory(final.getSibling(pieceName))
 	}
 }
 
@@ -206,11 +199,8 @@ func (t *Tree) RemovePieces(names []string) {
 		if _, isRead := contents[parentName]; !isRead {
 			contents[parentName], _ = t.readContents(parentName, false) // a later download removes what this one misses
 		}
-		for _, pieceName := range contents[parentName].pieceNames[formatPartialPrefix(path.Base(name))] {
-			_ = t.withEntry(name, func(final entry) error {
-				t.removeFlatDirectory(final.getSibling(pieceName))
-				return nil
-			})
+		for _, pieceName := range contents[parentName].hiddenNames[hiddenKey{formatPartialPrefix(path.Base(name)), piecesSuffix}] {
+			t.removeHidden(path.Join(parentName, pieceName))
 		}
 	}
 }

@@ -2,9 +2,7 @@ package destination
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
-	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -48,69 +46,37 @@ func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName stri
 	return formerName, err
 }
 
-// ListSubdirectories returns the base names of the directories in name, as far as that can be read.
-func (t *Tree) ListSubdirectories(name string) (names []string) {
-	children, _ := t.readChildren(name)
-	for _, child := range children {
-		if child.IsDir() {
-			names = append(names, child.Name())
-		}
-	}
-	return names
-}
-
-// PruneSuperseded deletes the entries of formerName that the directory name has too, except files that the user has made or changed.
-func (t *Tree) PruneSuperseded(formerName, name string) error {
+// PruneReplaced deletes the entries of formerName that the directory name has too, except files that the user has made or changed.
+func (t *Tree) PruneReplaced(formerName, name string) error {
 	_, isDirectory := t.statDirectory(formerName)
 	return t.pruneUnchanged(formerName, func(child string) bool { return isDirectory && child == RootName || t.HasEntry(path.Join(name, child)) })
 }
 
-// PruneDuplicates is PruneSuperseded, but deletes a file of a directory only if name has an identical one.
+// PruneDuplicates is PruneReplaced, but deletes a file of a directory only if name has an identical one.
 func (t *Tree) PruneDuplicates(formerName, name string) error {
 	if _, isDirectory := t.statDirectory(formerName); !isDirectory {
-		return t.PruneSuperseded(formerName, name)
+		return t.PruneReplaced(formerName, name)
 	}
 	isDuplicate := map[string]bool{RootName: true} // pruneUnchanged tests a file several times
 	return t.pruneUnchanged(formerName, func(child string) bool {
 		if _, isCached := isDuplicate[child]; !isCached {
-			isDuplicate[child] = t.withParent(path.Join(formerName, child), func(former entry) error {
-				return t.withParent(path.Join(name, child), former.checkIdentical)
-			}) == nil
+			isDuplicate[child] = t.areIdentical(path.Join(formerName, child), path.Join(name, child))
 		}
 		return isDuplicate[child]
 	})
 }
 
-// checkIdentical succeeds for two directories, and for two files or symlinks with the same modification time and content.
-func (e entry) checkIdentical(other entry) error {
-	stat, err := e.stat()
-	otherStat, otherErr := other.stat()
-	if err != nil || otherErr != nil || hasType(stat, unix.S_IFDIR) && hasType(otherStat, unix.S_IFDIR) {
-		return cmp.Or(err, otherErr)
-	} else if newFileRecord(stat) != newFileRecord(otherStat) {
-		return errDifferent
-	} else if target := e.readLink(); target != "" && other.readLink() == target {
-		return nil
-	} else if !hasType(stat, unix.S_IFREG) || !hasType(otherStat, unix.S_IFREG) {
-		return errDifferent
+// areIdentical is true for two directories, and for two files or symlinks with the same modification time and content.
+func (t *Tree) areIdentical(name, otherName string) bool {
+	stat, err := t.statEntry(name)
+	otherStat, otherErr := t.statEntry(otherName)
+	if err != nil || otherErr != nil || stat.Mode&unix.S_IFMT != otherStat.Mode&unix.S_IFMT {
+		return false
+	} else if hasType(stat, unix.S_IFDIR) || newFileRecord(stat) != newFileRecord(otherStat) {
+		return hasType(stat, unix.S_IFDIR)
 	}
-	digest, err := e.hashContent()
-	otherDigest, otherErr := other.hashContent()
-	if digest != otherDigest {
-		return errDifferent
-	}
-	return cmp.Or(err, otherErr)
-}
-
-func (e entry) hashContent() (string, error) {
-	file, err := e.open(os.O_RDONLY, 0)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	hasher := sha256.New()
-	_, err = io.Copy(hasher, file)
-	return string(hasher.Sum(nil)), err
+	content := t.readDigest(name, stat, localExtentShift)
+	return content != "" && content == t.readDigest(otherName, otherStat, localExtentShift)
 }
 
 // pruneUnchanged is pruneTree, but keeps each file that the user has made or changed, and deletes the partial files of killed downloads.

@@ -20,7 +20,7 @@ import (
 // Network file systems may have no locks, or locks that hold on one host only, so a lock is only a hint that a file is in use.
 // Each partial file has a random name, which only its download ever renames to the final one. A download takes over an abandoned
 // file by renaming it to such a name. If that was in use after all, both write equal bytes, since its name has the content
-// key too, and the former holder fails with ErrPartialLost. The file of another content is only read.
+// key too, and the former owner fails with ErrPartialLost. The file of another content is only read.
 
 // temporarySuffix follows the partial prefix in the name of a short-lived entry that holds no file content.
 const temporarySuffix = "-temporary-"
@@ -30,14 +30,6 @@ const stagingSuffix = temporarySuffix + "staging-"
 
 // partialPrefixPattern matches a result of formatPartialPrefix.
 var partialPrefixPattern = regexp.MustCompile(`^\.depotfs-[0-9a-f]{24}\.partial`)
-
-// findPartialPrefix returns "" unless baseName is that of a hidden entry.
-func findPartialPrefix(baseName string) string {
-	if !strings.HasPrefix(baseName, ".") {
-		return ""
-	}
-	return partialPrefixPattern.FindString(baseName)
-}
 
 // formatHiddenPrefix hashes finalName because it may already have the maximum length.
 func formatHiddenPrefix(finalName string) string {
@@ -104,18 +96,16 @@ func (p *Partial) takeOver(abandoned, final entry) bool {
 }
 
 // HasLeftovers reports whether Resume will open the file, because earlier downloads have left something of it.
-func (p *Partial) HasLeftovers() bool {
-	names, _ := p.tree.listPartialNames(p.name) // Resume reports the error
-	return len(names) > 0
-}
+func (p *Partial) HasLeftovers() bool { return len(p.tree.listHiddenNames(p.name, partialKind)) > 0 }
 
 // Resume must precede any write. It opens what earlier downloads left of the file, and removes their other partial files.
 func (p *Partial) Resume() error {
-	names, err := p.tree.listPartialNames(p.name)
-	if err != nil || len(names) == 0 {
+	_, err := p.tree.ClaimName(p.name)
+	if err != nil || !p.HasLeftovers() {
 		return err
 	}
 	return p.tree.withEntry(p.name, func(final entry) error {
+		names := p.tree.listHiddenNames(p.name, partialKind)
 		sizes, contentPrefix := map[string]int64{}, formatContentPrefix(final.name, p.contentKey)
 		for _, name := range names {
 			stat, _ := final.getSibling(name).stat()
@@ -196,34 +186,11 @@ func (p *Partial) copyExtent(extent exnode.Extent) bool {
 	return err == nil && exnode.ComputeDigest(data) == extent.Digest && p.Write(extent.Offset, data) == nil
 }
 
-// listPartialNames claims name, and returns the partial files that it had when its directory was read, or that this tree has left since.
-func (t *Tree) listPartialNames(name string) (names []string, err error) {
-	err = t.withPartialNames(name, func(partialNames map[string][]string) {
-		if len(partialNames) > 0 {
-			names = partialNames[formatPartialPrefix(path.Base(name))]
-		}
-	})
-	return names, err
-}
-
-func (t *Tree) withPartialNames(name string, use func(map[string][]string)) error {
-	_, claimErr := t.ClaimName(name)
-	parent, err := t.ensureDirectory(path.Dir(name))
-	if err = cmp.Or(claimErr, err); err != nil {
-		return err
-	}
-	contents, _ := parent.getContents() // ClaimName has returned its error
-	parent.contentsMutex.Lock()
-	defer parent.contentsMutex.Unlock()
-	use(contents.partialNames)
-	return nil
-}
-
 // KeepForRetry lets a later download of the file through the same tree resume from this one.
 func (p *Partial) KeepForRetry() {
 	if p.hiddenName != "" {
-		_ = p.tree.withPartialNames(p.name, func(partialNames map[string][]string) {
-			partialNames[formatPartialPrefix(path.Base(p.name))] = []string{p.hiddenName}
+		p.tree.withHiddenNames(p.name, func(hiddenNames map[hiddenKey][]string) {
+			hiddenNames[hiddenKey{formatPartialPrefix(path.Base(p.name)), partialKind}] = []string{p.hiddenName}
 		})
 	}
 }

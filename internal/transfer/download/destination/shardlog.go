@@ -36,7 +36,7 @@ func (t *Tree) OpenShardLog(transferKey string, own shard.Shard) *ShardLog {
 	children, _ := t.readChildren(name) // RecordShare meets the same error
 	for _, child := range children {
 		if strings.HasPrefix(child.Name(), formatShardPrefix(own)) {
-			_ = l.getChild(child.Name()).remove() // the last shard may have removed it
+			_ = l.directory.getChild(child.Name()).remove() // the last shard may have removed it
 		}
 	}
 	return l
@@ -52,9 +52,9 @@ func (l *ShardLog) Create(rootName string) error {
 	if l.isCreated = err == nil || errors.Is(err, fs.ErrExist); !l.isCreated {
 		return err
 	} else if err == nil && isNewCopy {
-		_ = l.getChild(newCopyName).createMarker() // without either marker, another shard only does more work
+		_ = l.directory.getChild(newCopyName).createMarker() // without either marker, another shard only does more work
 	}
-	_ = l.getChild(begunPrefix + formatShardPrefix(l.shard)).createMarker()
+	_ = l.directory.getChild(begunPrefix + formatShardPrefix(l.shard)).createMarker()
 	return nil
 }
 
@@ -74,14 +74,10 @@ func formatShardPrefix(s shard.Shard) string {
 	return strconv.Itoa(s.Index) + "-of-" + strconv.Itoa(s.Count) + "."
 }
 
-func (l *ShardLog) getChild(name string) entry {
-	return l.directory.getSibling(l.directory.name + "/" + name)
-}
-
 // RecordShare returns the shards that are awaited, and whether any other may have delivered another version or none.
 // If there is no log, no shard has found anything to deliver, or one has taken itself for the last before this one began.
 func (l *ShardLog) RecordShare(version string) (absentIndexes []int, hasOtherVersion bool, _ error) {
-	err := l.getChild(formatShardPrefix(l.shard) + version).createMarker()
+	err := l.directory.getChild(formatShardPrefix(l.shard) + version).createMarker()
 	if isGone(err) {
 		return nil, l.isCreated, nil
 	} else if err != nil && !errors.Is(err, fs.ErrExist) {

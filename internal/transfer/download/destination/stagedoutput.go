@@ -52,10 +52,10 @@ func (t *Tree) publishEntry(source, name string, version exnode.Version) error {
 		if !t.HasEntry(formerName) {
 			return nil
 		}
-		isSuperseded := func(child string) bool {
+		isReplaced := func(child string) bool {
 			return t.HasEntry(path.Join(name, child)) || t.HasEntry(path.Join(source, child))
 		}
-		if err := t.pruneUnchanged(formerName, isSuperseded); err != nil || !t.HasEntry(formerName) {
+		if err := t.pruneUnchanged(formerName, isReplaced); err != nil || !t.HasEntry(formerName) {
 			return err
 		}
 		return t.renameEntry(formerName, t.FindNumberedName(name, version))
@@ -105,27 +105,17 @@ func (t *Tree) isSameVersion(source, name string) (isSame bool) {
 	return err == nil && (stagedErr == nil || errors.Is(stagedErr, fs.ErrNotExist))
 }
 
-func (t *Tree) copyDirectoryAttributes(source, destination string) error {
-	attributes, isDirectory := t.statDirectory(source)
-	if !isDirectory {
-		return nil
-	}
-	children, err := t.readChildren(source)
-	for _, child := range children {
-		if child.IsDir() {
-			err = cmp.Or(err, t.copyDirectoryAttributes(path.Join(source, child.Name()), path.Join(destination, child.Name())))
+func (t *Tree) copyDirectoryAttributes(source, destination string) (err error) {
+	copyAttributes := func(name string, _ bool) bool {
+		attributes, isDirectory := t.statDirectory(name)
+		if isDirectory {
+			err = cmp.Or(err, t.setAttributes(destination+name[len(source):], attributes))
 		}
+		return isDirectory
 	}
-	return cmp.Or(err, t.setAttributes(destination, attributes))
-}
-
-func (t *Tree) readChildren(name string) ([]fs.DirEntry, error) {
-	directory, err := t.openDirectory(name)
-	if err != nil {
-		return nil, err
-	}
-	defer directory.Close()
-	return directory.ReadDir(-1)
+	t.walkTree(source, copyAttributes)
+	copyAttributes(source, true)
+	return err
 }
 
 // forgetDirectories finishes the directories at and below name, if the tree has written there.

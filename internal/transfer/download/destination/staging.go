@@ -51,13 +51,11 @@ func (t *Tree) OpenStaging(name string) (staging *Tree, err error) {
 // adoptStagings moves the files of the abandoned staging directories of name into the tree's own. It does not reuse such a
 // directory itself: without locks its download may still be running, and would then write into the published directory.
 func (t *Tree) adoptStagings(name string) (hasAdopted bool) {
-	parent, err := t.ensureDirectory(path.Dir(name))
-	if err != nil || t.options.Owner != "" {
+	if t.options.Owner != "" {
 		return false
 	}
-	contents, _ := parent.getContents()
 	ownName := t.getStagingName(name)
-	for _, baseName := range contents.stagingNames[formatPartialPrefix(path.Base(name))] {
+	for _, baseName := range t.listHiddenNames(name, stagingSuffix) {
 		abandonedName, adoptedName := path.Join(path.Dir(name), baseName), ownName+"-"+generateNameSuffix()
 		directory, err := t.openDirectory(abandonedName)
 		if err != nil {
@@ -204,37 +202,4 @@ func (e entry) replaceWithReadOnly(source entry) error {
 		return errors.Join(err, source.setPermissions(stat, mode))
 	}
 	return e.setPermissions(stat, mode)
-}
-
-// HasEntry reports whether name exists, and is reached through no symlink.
-func (t *Tree) HasEntry(name string) bool {
-	_, err := t.statEntry(name)
-	return err == nil
-}
-
-// IsAbsent reports whether name does not exist below localPath, or would be reached through a symlink or a file.
-func IsAbsent(localPath, name string) bool {
-	root, err := os.OpenFile(localPath, searchOnly|unix.O_DIRECTORY, 0)
-	if err == nil {
-		defer root.Close()
-		_, err = (&Tree{root: root}).statEntry(name)
-	}
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP)
-}
-
-func (t *Tree) statEntry(name string) (stat unix.Stat_t, err error) {
-	err = t.withParent(name, func(target entry) (err error) {
-		stat, err = target.stat()
-		return err
-	})
-	return stat, err
-}
-
-func (t *Tree) statDirectory(name string) (_ exnode.Attributes, isDirectory bool) {
-	stat, err := t.statEntry(name)
-	return exnode.Attributes{Mode: getPermissions(stat), ModTime: getModTime(stat)}, err == nil && hasType(stat, unix.S_IFDIR)
-}
-
-func (t *Tree) setAttributes(name string, attributes exnode.Attributes) error {
-	return t.withParent(name, func(target entry) error { return t.updateAttributes(target, target.name, attributes) })
 }

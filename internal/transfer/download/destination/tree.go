@@ -91,8 +91,6 @@ type directory struct {
 	getContents   func() (directoryContents, error)
 	contentsMutex sync.Mutex // guards that result
 	nameCount     atomic.Int64
-	// mayBeMovedIn means that it, or a directory above it, may have got its name after the delivery log began.
-	mayBeMovedIn atomic.Bool
 }
 
 func (d *directory) getWorkingMode() fs.FileMode {
@@ -256,7 +254,7 @@ func (t *Tree) createDirectories(name string) error {
 	return t.withEntry(name, func(target entry) (err error) {
 		state.isNew, err = t.createDirectory(target, state.getWorkingMode())
 		state.exists = err == nil
-		state.mayBeMovedIn.Store(state.isNew || t.getDirectory(path.Dir(name)).mayBeMovedIn.Load() || t.wasChangedSinceStart(target))
+		t.wasChangedSinceStart(name) // it records the answer before the first write
 		return err
 	})
 }

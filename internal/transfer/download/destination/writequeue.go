@@ -17,7 +17,7 @@ type writeFunc func(offset int64, data []byte) error
 
 // writeQueue orders the concurrent writes to one file. The kernel admits one write call
 // per inode and lets the others spin. A mutex would park them, but on a busy machine the file
-// is then idle while each new holder waits for a core, so one goroutine writes the whole backlog.
+// is then idle while each new owner waits for a core, so one goroutine writes the whole backlog.
 type writeQueue struct {
 	writeExclusive writeFunc
 	// writeMapped, if set, runs beside writeExclusive, which repeats a write that it fails.
