@@ -8,8 +8,7 @@ import (
 )
 
 // nameFilter decides which paths of the change log a caller may be told: those that a recursive listing of root
-// would have shown. The log does not hold past permissions, so a directory's present ones count only back to the
-// last change that replaced the directory or changed its access.
+// shows at present.
 type nameFilter struct {
 	access     *catalog.Access
 	root       string
@@ -42,12 +41,4 @@ func (f nameFilter) mayList(directory string) bool {
 		f.isListable[directory] = found && entry.IsDirectory() && f.access.MayRead(entry)
 	}
 	return f.isListable[directory]
-}
-
-// rewindChange makes the filter valid for the time before a change that affects the root's tree.
-func (f nameFilter) rewindChange(change catalog.Change) {
-	if change.AffectsEntries() && change.AffectsDescendants() {
-		visible, _ := f.findVisiblePrefix(change.Path)
-		f.isListable[visible] = false
-	}
 }

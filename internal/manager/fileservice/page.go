@@ -48,8 +48,13 @@ type extentField struct {
 	count    int
 }
 
-// openPage starts a page on a linearizable view. The caller must close page.view.
-func (s *Service) openPage(ctx context.Context) (*page, error) {
+// openPage validates the paths of a request, and starts a page on a linearizable view. The caller must close page.view.
+func (s *Service) openPage(ctx context.Context, paths ...string) (*page, error) {
+	for _, path := range paths {
+		if err := catalog.ValidatePath(path); err != nil {
+			return nil, err
+		}
+	}
 	view, err := s.Catalog.OpenView(ctx)
 	if err != nil {
 		return nil, err

@@ -11,8 +11,9 @@ import (
 // maxTracedMoves bounds the work for one directory. One that has been moved more often counts as unlistable.
 const maxTracedMoves = 16
 
-// pastNames is a rewound [nameFilter] that follows the moves within its root. Unless it says otherwise, a move only
+// pastNames is a [nameFilter] for the time of each change. It follows the moves within its root. Unless it says otherwise, a move only
 // restricts a directory's mode, so one that may be listed at its present path could be listed before.
+// The log has no past permissions, so the present ones count only back to the last change that replaced the directory or changed its access.
 type pastNames struct {
 	present nameFilter
 	changes []catalog.Change

@@ -12,53 +12,34 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// pendingCursor is the last file of a ListPending page.
-type pendingCursor struct {
-	upload catalog.UploadID
-	path   string
-}
-
+// uploadIDSize is the length of the ID with which a cursor of ListPending starts. The rest is the path of the last file of a page.
 const uploadIDSize = 8
-
-func (c pendingCursor) encode() []byte {
-	return append(binary.BigEndian.AppendUint64(nil, uint64(c.upload)), c.path...)
-}
-
-func decodePendingCursor(data []byte) (pendingCursor, error) {
-	switch {
-	case len(data) == 0:
-		return pendingCursor{}, nil
-	case len(data) < uploadIDSize:
-		return pendingCursor{}, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("cursor has %d bytes, expected at least %d", len(data), uploadIDSize))
-	default:
-		return pendingCursor{upload: catalog.UploadID(binary.BigEndian.Uint64(data)), path: string(data[uploadIDSize:])}, nil
-	}
-}
 
 // ListPending returns one page of the unsaved files in a tree, in order of upload and path.
 func (s *Service) ListPending(ctx context.Context, request *pb.ListPendingRequest) (*pb.ListPendingResponse, error) {
 	root := string(request.GetPath())
-	if err := catalog.ValidatePath(root); err != nil {
-		return nil, err
+
+	var lastUpload catalog.UploadID
+	var lastPath string
+	if cursor := request.GetCursor(); len(cursor) >= uploadIDSize {
+		lastUpload, lastPath = catalog.UploadID(binary.BigEndian.Uint64(cursor)), string(cursor[uploadIDSize:])
+	} else if len(cursor) > 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("cursor has %d bytes, expected at least %d", len(cursor), uploadIDSize))
 	}
-	cursor, err := decodePendingCursor(request.GetCursor())
-	if err != nil {
-		return nil, err
-	}
-	page, err := s.openPage(ctx)
+	page, err := s.openPage(ctx, root)
 	if err != nil {
 		return nil, err
 	}
 	defer page.view.Close()
 	response, selected := &pb.ListPendingResponse{}, catalog.UploadID(request.GetUploadId())
 	for upload := range page.view.ScanUploads() {
-		if upload.ID < cursor.upload || selected != 0 && upload.ID != selected || !areNested(upload.Root, root) {
+		if upload.ID < lastUpload || selected != 0 && upload.ID != selected || !areNested(upload.Root, root) {
 			continue
 		}
-		if upload.ID > cursor.upload {
-			cursor = pendingCursor{upload: upload.ID}
+		if upload.ID > lastUpload {
+			lastPath = ""
 		}
-		if err := page.addPendingFiles(response, root, cursor, selected != 0 || request.GetIncludeStaged()); err != nil {
+		if err := page.addPendingFiles(response, root, upload.ID, lastPath, selected != 0 || request.GetIncludeStaged()); err != nil {
 			return nil, err
 		}
 		if page.isFull() {
@@ -70,8 +51,8 @@ func (s *Service) ListPending(ctx context.Context, request *pb.ListPendingReques
 }
 
 // addPendingFiles adds the files of one upload, and sets the next cursor if that fills the page.
-func (p *page) addPendingFiles(response *pb.ListPendingResponse, root string, cursor pendingCursor, includesStaged bool) error {
-	for content, err := range p.view.ScanPending(cursor.upload, cursor.path) {
+func (p *page) addPendingFiles(response *pb.ListPendingResponse, root string, upload catalog.UploadID, lastPath string, includesStaged bool) error {
+	for content, err := range p.view.ScanPending(upload, lastPath) {
 		if err != nil {
 			return err
 		}
@@ -91,7 +72,7 @@ func (p *page) addPendingFiles(response *pb.ListPendingResponse, root string, cu
 		}
 		response.Files = append(response.Files, file)
 		if p.isFull() {
-			response.NextCursor = pendingCursor{upload: cursor.upload, path: content.Path}.encode()
+			response.NextCursor = append(binary.BigEndian.AppendUint64(nil, uint64(upload)), content.Path...)
 			break
 		}
 	}

@@ -64,22 +64,22 @@ func listOutdatedScopes(access *catalog.Access, root string, changes []catalog.C
 			isListed[scope], outdated = true, append(outdated, &pb.CacheScope{Path: []byte(scopePath), IsTree: isTree})
 		}
 	}
-	names := newNameFilter(access, root)
-	for _, change := range slices.Backward(changes) {
+	names := newPastNames(access, root, changes)
+	for index, change := range slices.Backward(changes) {
 		if len(outdated) > maxOutdatedScopes {
 			break
 		}
 		if !change.AffectsEntries() || !affectsTree(change, root) {
 			continue
 		}
-		visible, isHidden := names.findVisiblePrefix(change.Path)
+		visible, isHidden := names.findVisiblePrefix(change.Path, index)
 		if isTree := isHidden || change.AffectsDescendants(); isTree || visible == root {
 			addScope(visible, isTree)
 		}
 		if !isHidden && visible != root {
 			addScope(path.Dir(visible), false)
 		}
-		names.rewindChange(change)
+
 	}
 	return outdated
 }

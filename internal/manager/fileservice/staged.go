@@ -13,10 +13,8 @@ import (
 // ListStagedTrees returns one page of the staged trees that a listing could show to the caller.
 func (s *Service) ListStagedTrees(ctx context.Context, request *pb.ListStagedTreesRequest) (*pb.ListStagedTreesResponse, error) {
 	root := string(request.GetPath())
-	if err := catalog.ValidatePath(root); err != nil {
-		return nil, err
-	}
-	page, err := s.openPage(ctx)
+
+	page, err := s.openPage(ctx, root)
 	if err != nil {
 		return nil, err
 	}

@@ -10,10 +10,8 @@ import (
 // ListTrash returns one page of the caller's items.
 func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (*pb.ListTrashResponse, error) {
 	path, cursor := string(request.GetPath()), string(request.GetCursor())
-	if err := catalog.ValidatePath(path); err != nil {
-		return nil, err
-	}
-	page, err := s.openPage(ctx)
+
+	page, err := s.openPage(ctx, path)
 	if err != nil {
 		return nil, err
 	}

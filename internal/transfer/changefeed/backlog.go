@@ -12,7 +12,6 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
@@ -232,27 +231,18 @@ func (f *Feed) recheckBacklog(ctx context.Context) error {
 			}
 		}
 	})
-	for slices.Sort(paths); len(paths) > 0; {
-		request := &pb.StatBatchRequest{IncludeExtents: true}
-		for _, itemPath := range paths[:min(len(paths), maxRecheckPaths)] {
-			request.Paths = append(request.Paths, f.encodePath(itemPath))
-		}
-		response, err := f.reader.Files.StatBatch(ctx, request)
+	slices.Sort(paths)
+	for batch := range slices.Chunk(paths, maxRecheckPaths) {
+		entries, err := f.StatPaths(ctx, batch, true)
 		if err != nil {
 			return err
 		}
-		entries, err := f.decodeEntries(response.GetFiles(), response.GetDepots())
-		if err != nil {
-			return err
-		}
-		for range response.GetFiles() {
-			if len(entries) > 0 && entries[0].Path == paths[0] {
-				f.recheckEntry(ctx, entries[0])
-				entries = entries[1:]
+		for index, found := range entries {
+			if found.Path == "" {
+				f.recheckAbsentPath(batch[index])
 			} else {
-				f.recheckAbsentPath(paths[0])
+				f.recheckEntry(ctx, f.newEntry(found, false))
 			}
-			paths = paths[1:]
 		}
 	}
 	return nil
@@ -307,12 +297,6 @@ func (f *Feed) IsInBacklog(unit string) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.backlog[unit] != nil
-}
-
-func (f *Feed) isBeingDelivered(unit string) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.backlog[unit] != nil && f.backlog[unit].isRunning
 }
 
 // IsIdle reports whether the consumer has no delivery running.

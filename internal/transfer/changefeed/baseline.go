@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -18,24 +16,18 @@ func (f *Feed) recordBaseline(ctx context.Context, removals []*pb.Removal) error
 	moves := slices.DeleteFunc(slices.Clone(removals), func(r *pb.Removal) bool { return len(r.GetDestination()) == 0 || r.GetIsMerge() })
 	request, unit := f.newListRequest(&Scan{Path: Path(f.root)}), baselineUnit{}
 	request.IncludeExtents = false
-	for page, err := range f.reader.ReadPages(ctx, request, listing.Options{Prefetch: true}) {
-		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
-			return nil
-		} else if err != nil {
-			return err
+	err := f.visitPages(ctx, request, func(_ listing.Page, entries []entry) error {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		for _, e := range entries {
+			f.addToBaseline(&unit, e, moves)
 		}
-		entries, err := f.decodeEntries(append([]*pb.File{page.GetRoot()}, page.GetFiles()...), page.GetDepots())
-		if err != nil {
-			return err
-		}
-		f.withLock(func() {
-			for _, e := range entries {
-				f.addToBaseline(&unit, e, moves)
-			}
-		})
+		return nil
+	})
+	if err == nil {
+		f.withLock(func() { f.recordBaselineUnit(unit) })
 	}
-	f.withLock(func() { f.recordBaselineUnit(unit) })
-	return nil
+	return ignoreUnlistable(err)
 }
 
 // baselineUnit is the unit that the listing has reached.

@@ -267,23 +267,16 @@ func (f *Feed) dispatchEntry(ctx context.Context, e entry, allowsPrefetch bool) 
 	case e.unit == e.Path && !e.isDirectory():
 		f.startDelivery(ctx, e)
 	case e.unit == "" || e.isDirectory() || e.OutputPath != "":
-	case f.isDelivered(e): // no delivery would take over what is prefetched
+	case e.LinkRevision <= f.revision && !f.IsInBacklog(e.unit): // only its attributes or replicas are new, so no delivery would use a prefetch
 		f.consumer.DiscardUnit(e.unit)
 	case allowsPrefetch:
 		f.offerEntry(ctx, e)
 	}
 }
 
-// isDelivered reports whether a saved entry brings its unit nothing new, as when only its attributes or replicas have changed.
-func (f *Feed) isDelivered(e entry) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return e.LinkRevision <= f.revision && f.backlog[e.unit] == nil
-}
-
 type entry struct {
 	listing.Entry
-	lastRemoval         exnode.Version
+
 	isPending, isStaged bool
 	unit                string // set by admitEntries
 }
@@ -292,27 +285,31 @@ func (e entry) isListed() bool { return !e.isPending && !e.isStaged }
 
 func (e entry) isDirectory() bool { return e.Type == exnode.TypeDirectory }
 
-// decodeEntries leaves out the empty messages by which StatBatch reports absent paths.
+// decodeEntries leaves out the entries that are outside the root.
 func (f *Feed) decodeEntries(files []*pb.File, depots []*pb.Depot) (entries []entry, _ error) {
 	depotTable := pbconv.NewDepotTable(depots)
 	for _, file := range files {
 		decoded, err := listing.DecodeEntry(file, depotTable, time.Now())
 		if err != nil {
 			return nil, err
+		} else if e := f.newEntry(decoded, file.GetPending()); e.Path != "" {
+			entries = append(entries, e)
 		}
-		staged, isStaged := exnode.ParseStagedPath(decoded.Path)
-		if isStaged = isStaged && !exnode.IsStagedPath(f.resolvedRoot); isStaged {
-			decoded.Path, decoded.OutputPath = staged.FinalPath, staged.OutputPath
-		}
-		if decoded.Path == "" || !exnode.IsWithin(decoded.Path, f.resolvedRoot) {
-			continue
-		}
-		decoded.Path, decoded.OutputPath = f.decodePath([]byte(decoded.Path)), f.decodeOutputPath(decoded.OutputPath)
-		entries = append(entries, entry{
-			Entry: decoded, isPending: file.GetPending(), isStaged: isStaged, lastRemoval: exnode.Version(file.GetTree().GetLastRemoval()),
-		})
 	}
 	return entries, nil
+}
+
+// newEntry gives an entry its final path below the user's root. It returns the zero entry if it has none.
+func (f *Feed) newEntry(decoded listing.Entry, isPending bool) entry {
+	staged, isStaged := exnode.ParseStagedPath(decoded.Path)
+	if isStaged = isStaged && !exnode.IsStagedPath(f.resolvedRoot); isStaged {
+		decoded.Path, decoded.OutputPath = staged.FinalPath, staged.OutputPath
+	}
+	if decoded.Path == "" || !exnode.IsWithin(decoded.Path, f.resolvedRoot) {
+		return entry{}
+	}
+	decoded.Path, decoded.OutputPath = f.decodePath([]byte(decoded.Path)), f.decodeOutputPath(decoded.OutputPath)
+	return entry{Entry: decoded, isPending: isPending, isStaged: isStaged}
 }
 
 func (f *Feed) decodePath(path []byte) string {

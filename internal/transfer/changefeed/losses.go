@@ -38,8 +38,8 @@ func (f *Feed) updateLoss(e entry, after exnode.Version) {
 		if cmp.Or(e.RelativeLinkRevision, e.LinkRevision) >= known.LossRevision {
 			known.LossRevision = 0
 		}
-	case e.unit == e.Path && after != 0 && e.lastRemoval > max(after, e.LinkRevision) && f.overlapsUnnamedRemoval(e.Path):
-		known.LossRevision = e.lastRemoval
+	case e.unit == e.Path && after != 0 && e.LastRemoval > max(after, e.LinkRevision) && f.overlapsUnnamedRemoval(e.Path):
+		known.LossRevision = e.LastRemoval
 	}
 }
 

@@ -82,10 +82,13 @@ func (f *Feed) GetPosition() Position {
 	if f.lastConsistent != nil {
 		return *f.lastConsistent
 	}
-	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision, Spans: f.spans, Vacancies: f.listLatestVacancies(), UnnamedRemovals: f.unnamedRemovals}
+	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision, Spans: f.spans, UnnamedRemovals: f.unnamedRemovals}
 	position.History, position.Records, position.LacksRecords = f.history, f.records.log, f.lacksRecords
 	for _, item := range f.backlog {
 		position.Backlog = append(position.Backlog, item.Item)
+	}
+	for vacated, revision := range f.vacancies {
+		position.Vacancies = append(position.Vacancies, Vacancy{Path(vacated), revision})
 	}
 	for _, scan := range f.scans {
 		position.Scans = append(position.Scans, *scan)

@@ -3,8 +3,6 @@ package changefeed
 import (
 	"context"
 
-	"connectrpc.com/connect"
-
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -22,7 +20,9 @@ type Offer struct {
 // offerEntry passes on a file that is pending, staged, or saved in an unfinished directory unit.
 func (f *Feed) offerEntry(ctx context.Context, e entry) {
 	// A prefetch would overwrite files that a running delivery has verified.
-	if e.unit != "" && len(e.FirstExtents) > 0 && (e.unit == e.Path || !f.isBeingDelivered(e.unit)) {
+	var isBeingDelivered bool
+	f.withLock(func() { isBeingDelivered = f.backlog[e.unit] != nil && f.backlog[e.unit].isRunning })
+	if e.unit != "" && len(e.FirstExtents) > 0 && (e.unit == e.Path || !isBeingDelivered) {
 		f.consumer.Prefetch(ctx, Offer{Entry: e.Entry, Unit: e.unit, IsPending: e.isPending})
 	}
 }
@@ -36,7 +36,9 @@ func (f *Feed) prefetchExisting(ctx context.Context) error {
 	for request := (&pb.ListPendingRequest{Path: []byte(f.resolvedRoot), IncludeStaged: true}); err == nil; {
 		var page *pb.ListPendingResponse
 		if page, err = f.reader.Files.ListPending(ctx, request); err == nil {
-			err = f.offerFiles(ctx, page.GetFiles(), page.GetDepots())
+			var entries []entry
+			entries, err = f.decodeEntries(page.GetFiles(), page.GetDepots())
+			f.offerEntries(ctx, entries)
 		}
 		if request.Cursor = page.GetNextCursor(); len(request.Cursor) == 0 {
 			break
@@ -45,30 +47,22 @@ func (f *Feed) prefetchExisting(ctx context.Context) error {
 	return err
 }
 
-// prefetchStaged offers the files that were staged in trees after a revision.
-func (f *Feed) prefetchStaged(ctx context.Context, trees [][]byte, after exnode.Version) error {
-	for _, tree := range trees {
-		request := &pb.ListRequest{Path: tree, ChangedAfter: uint64(after), Recursive: true, IncludeExtents: true, SkipLeaseWait: true}
-		for page, err := range f.reader.ReadPages(ctx, request, listing.Options{Prefetch: true}) {
-			if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
-				break // the tree has been published, discarded or closed
-			} else if err != nil {
-				return err
-			}
-			if err := f.offerFiles(ctx, append([]*pb.File{page.GetRoot()}, page.GetFiles()...), page.GetDepots()); err != nil {
-				return err
-			}
-		}
+// prefetchStaged offers the files that were staged in trees after a revision. It skips a tree that has been published, discarded or closed.
+func (f *Feed) prefetchStaged(ctx context.Context, trees [][]byte, after exnode.Version) (err error) {
+	for index := 0; index < len(trees) && err == nil; index++ {
+		request := &pb.ListRequest{Path: trees[index], ChangedAfter: uint64(after), Recursive: true, IncludeExtents: true, SkipLeaseWait: true}
+		err = ignoreUnlistable(f.visitPages(ctx, request, func(_ listing.Page, entries []entry) error {
+			f.offerEntries(ctx, entries)
+			return nil
+		}))
 	}
-	return nil
+	return err
 }
 
-// offerFiles takes files that are pending or staged.
-func (f *Feed) offerFiles(ctx context.Context, files []*pb.File, depots []*pb.Depot) error {
-	entries, err := f.decodeEntries(files, depots)
+// offerEntries takes files that are pending or staged.
+func (f *Feed) offerEntries(ctx context.Context, entries []entry) {
 	f.withLock(func() { entries = f.admitEntries(entries, nil, f.revision) })
 	for _, e := range entries {
 		f.dispatchEntry(ctx, e, true)
 	}
-	return err
 }

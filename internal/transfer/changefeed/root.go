@@ -32,11 +32,11 @@ func (f *Feed) resolveRootAgain(ctx context.Context, response *pb.PollChangesRes
 	return response, nil
 }
 
-// StatPaths is [listing.Reader.StatPaths] for paths at or below the root, without extents. It belongs to the goroutine of Poll.
-func (f *Feed) StatPaths(ctx context.Context, paths []string) ([]listing.Entry, error) {
+// StatPaths is [listing.Reader.StatPaths] for paths at or below the root. It belongs to the goroutine of Poll.
+func (f *Feed) StatPaths(ctx context.Context, paths []string, includeExtents bool) ([]listing.Entry, error) {
 	resolvedPaths := make([]string, len(paths))
 	for index, entryPath := range paths {
 		resolvedPaths[index] = string(f.encodePath(entryPath))
 	}
-	return f.reader.StatPaths(ctx, resolvedPaths, false)
+	return f.reader.StatPaths(ctx, resolvedPaths, includeExtents)
 }

@@ -65,51 +65,35 @@ func (f *Feed) newListRequest(scan *Scan) *pb.ListRequest {
 }
 
 // runScan goes on after a move or a removal in its tree, because the next poll reports those.
+// It puts a whole page in the backlog, in one step with the cursor, before it starts any delivery.
 func (f *Feed) runScan(ctx context.Context, scan *Scan) error {
 	rest := Span{Tree: Path(f.encodePath(string(scan.Path))), After: uint64(scan.After), First: scan.Cursor, Revision: math.MaxUint64}
-	for page, err := range f.reader.ReadPages(ctx, f.newListRequest(scan), listing.Options{Prefetch: true}) {
-		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
-			f.withLock(func() {
-				f.spans = append(f.spans, rest)
-				if f.finishScan(scan); code == connect.CodePermissionDenied {
-					f.addUnreadable(string(scan.Path), scan.After, err)
-					f.entryCount++
-				}
-			})
-			return nil
-		} else if err != nil {
-			return err
-		}
+	err := f.visitPages(ctx, f.newListRequest(scan), func(page listing.Page, entries []entry) error {
 		listed := rest
 		listed.End, listed.Revision = Path(page.GetNextSortKey()), page.GetRevision()
-		f.withLock(func() { f.spans, rest.First = append(f.spans, listed), listed.End })
-		if err := f.applyPage(ctx, scan, page); err != nil {
-			return err
+		f.withLock(func() {
+			f.spans, rest.First = append(f.spans, listed), listed.End
+			entries = f.admitEntries(entries, scan, scan.After)
+			if scan.Cursor = Path(page.GetNextStartAfter()); scan.Cursor == "" {
+				f.finishScan(scan)
+			}
+		})
+		for _, entry := range entries {
+			f.dispatchEntry(ctx, entry, false)
 		}
-	}
-	return nil
-}
-
-// applyPage puts a whole page in the backlog, in one step with the cursor, before it starts any delivery.
-func (f *Feed) applyPage(ctx context.Context, scan *Scan, page listing.Page) error {
-	files := page.GetFiles()
-	if scan.Cursor == "" {
-		files = append([]*pb.File{page.GetRoot()}, files...)
-	}
-	entries, err := f.decodeEntries(files, page.GetDepots())
-	if err != nil {
+		return ctx.Err()
+	})
+	if err == nil || ignoreUnlistable(err) != nil {
 		return err
 	}
-	f.withLock(func() {
-		entries = f.admitEntries(entries, scan, scan.After)
-		if scan.Cursor = Path(page.GetNextStartAfter()); scan.Cursor == "" {
-			f.finishScan(scan)
-		}
-	})
-	for _, entry := range entries {
-		f.dispatchEntry(ctx, entry, false)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.spans = append(f.spans, rest)
+	if f.finishScan(scan); connect.CodeOf(err) == connect.CodePermissionDenied {
+		f.addUnreadable(string(scan.Path), scan.After, err)
+		f.entryCount++
 	}
-	return ctx.Err()
+	return nil
 }
 
 // hasMissed reports whether the page would have shown a part of what was removed, had it been read earlier.
@@ -126,4 +110,30 @@ func (s Span) hasMissed(removal *pb.Removal) bool {
 		sortKey += "/"
 	}
 	return (s.End == "" || sortKey < string(s.End)) && (sortKey >= string(s.First) || removal.GetIsDirectory() && strings.HasPrefix(string(s.First), sortKey))
+}
+
+// visitPages passes on the entries of each page of a listing, and the root with the first. The error is that of visit or of the listing.
+func (f *Feed) visitPages(ctx context.Context, request *pb.ListRequest, visit func(listing.Page, []entry) error) error {
+	includesRoot := len(request.GetStartAfter()) == 0
+	for page, err := range f.reader.ReadPages(ctx, request, listing.Options{Prefetch: true}) {
+		if err != nil {
+			return err
+		}
+		entries, err := f.decodeEntries(page.ListFiles(includesRoot), page.GetDepots())
+		if includesRoot = false; err == nil {
+			err = visit(page, entries)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ignoreUnlistable drops the error of a listing whose tree has been removed, or closed to the user.
+func ignoreUnlistable(err error) error {
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
+		return nil
+	}
+	return err
 }

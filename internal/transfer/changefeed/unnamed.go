@@ -33,7 +33,7 @@ func (f *Feed) checkDirectories(ctx context.Context, directories []string) (next
 			paths, subdirectories = append(paths, directory), append(subdirectories, children)
 		}
 	}
-	entries, err := f.StatPaths(ctx, paths)
+	entries, err := f.StatPaths(ctx, paths, false)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for index, entry := range entries {

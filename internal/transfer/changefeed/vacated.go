@@ -1,7 +1,6 @@
 package changefeed
 
 import (
-	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -145,13 +144,4 @@ func (f *Feed) pruneVacancies() {
 		}
 	}
 	f.keptVacancyCount = len(f.vacancies)
-}
-
-// listLatestVacancies requires the mutex.
-func (f *Feed) listLatestVacancies() (latest []Vacancy) {
-	for vacated, revision := range f.vacancies {
-		latest = append(latest, Vacancy{Path(vacated), revision})
-	}
-	slices.SortFunc(latest, func(a, b Vacancy) int { return cmp.Compare(b.Revision, a.Revision) })
-	return latest
 }

@@ -20,7 +20,7 @@ func (f *outputFollower) declareParents(ctx context.Context, output string) erro
 			paths = append(paths, parent)
 		}
 	}
-	entries, err := f.feed.StatPaths(ctx, paths)
+	entries, err := f.feed.StatPaths(ctx, paths, false)
 	for index, entry := range entries {
 		if entry.Path == "" || entry.Type != exnode.TypeDirectory {
 			err = fetch.ErrContentReplaced

@@ -36,7 +36,7 @@ func (f *outputFollower) restrictRootMode(ctx context.Context) error {
 		f.isRootModeFinal = true
 		return nil
 	}
-	entries, err := f.feed.StatPaths(ctx, []string{f.remoteRoot})
+	entries, err := f.feed.StatPaths(ctx, []string{f.remoteRoot}, false)
 	if err != nil || entries[0].Path == "" {
 		return cmp.Or(err, fetch.ErrContentReplaced)
 	}

@@ -21,6 +21,8 @@ type Entry struct {
 	RangeExtents []exnode.Extent
 	// LinkRevision and RelativeLinkRevision are as in [pb.File]. They are zero in a brief listing.
 	LinkRevision, RelativeLinkRevision exnode.Version
+	// LastRemoval is as in [pb.Tree].
+	LastRemoval exnode.Version
 
 	arrivalTimeUnixNanos, accessChangeTimeUnixNanos, nameChangeTimeUnixNanos int64
 }
@@ -111,53 +113,43 @@ func (r Reader) Stat(ctx context.Context, path string, includeExtents bool) (Ent
 // List yields the entries of the directory at path in sort key order, or the
 // entry at path if that is not a directory. An error ends the sequence.
 func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq2[Entry, error] {
-	if options.ResolveSymlinks {
-		return func(yield func(Entry, error) bool) { r.listThroughSymlinks(ctx, path, options, yield) }
-	}
 	return func(yield func(Entry, error) bool) {
-		request := &pb.ListRequest{
-			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
-			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
-			InPlace: options.IncludeMarkers, ExtentsSizeLimit: options.ExtentsSizeLimit,
-		}
-		options.SetPatterns(request)
-		isFirst := true
-		for page, err := range r.ReadPages(ctx, request, options) {
-			if err != nil {
-				yield(Entry{}, err)
-				return
-			}
-			page.runCallbacks(options, isFirst)
-			if !page.yieldEntries(yield, isFirst && (options.IncludeRoot || !isDirectoryPage(page.ListResponse))) {
-				return
-			}
-			isFirst = false
+		if options.ResolveSymlinks {
+			r.listThroughSymlinks(ctx, path, options, yield)
+		} else if err := r.listEntries(ctx, path, options, yield); err != nil {
+			yield(Entry{}, err)
 		}
 	}
 }
 
-func (p Page) runCallbacks(options Options, isFirst bool) {
-	if isFirst && options.OnRoot != nil {
-		options.OnRoot(Entry{File: pbconv.DecodeFile(p.GetRoot()), LinkRevision: exnode.Version(p.GetRoot().GetLinkRevision())})
+func (r Reader) listEntries(ctx context.Context, path string, options Options, yield func(Entry, error) bool) error {
+	request := &pb.ListRequest{
+		Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
+		StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
+		InPlace: options.IncludeMarkers, ExtentsSizeLimit: options.ExtentsSizeLimit,
 	}
-	if options.OnUnfinished != nil {
-		for _, directory := range p.GetUnfinishedAncestors() {
-			options.OnUnfinished(pbconv.DecodeFile(directory))
+	options.SetPatterns(request)
+	isFirst := true
+	for page, err := range r.ReadPages(ctx, request, options) {
+		if err != nil {
+			return err
+		} else if isFirst && options.OnRoot != nil {
+			options.OnRoot(Entry{File: pbconv.DecodeFile(page.GetRoot()), LinkRevision: exnode.Version(page.GetRoot().GetLinkRevision())})
 		}
-	}
-}
-
-func (p Page) yieldEntries(yield func(Entry, error) bool, includeRoot bool) bool {
-	files, depots := p.GetFiles(), pbconv.NewDepotTable(p.GetDepots())
-	if includeRoot {
-		files = append([]*pb.File{p.GetRoot()}, files...)
-	}
-	for _, file := range files {
-		if entry, err := DecodeEntry(file, depots, p.SentAt); !yield(entry, err) || err != nil {
-			return false
+		for _, directory := range page.GetUnfinishedAncestors() {
+			if options.OnUnfinished != nil {
+				options.OnUnfinished(pbconv.DecodeFile(directory))
+			}
 		}
+		depots := pbconv.NewDepotTable(page.GetDepots())
+		for _, file := range page.ListFiles(isFirst && (options.IncludeRoot || !isDirectoryPage(page.ListResponse))) {
+			if entry, err := DecodeEntry(file, depots, page.SentAt); err != nil || !yield(entry, nil) {
+				return err
+			}
+		}
+		isFirst = false
 	}
-	return true
+	return nil
 }
 
 // Extents yields every extent of a saved file in offset order. An error ends
@@ -233,8 +225,9 @@ func DecodeEntry(file *pb.File, depots pbconv.DepotTable, sentAt time.Time) (Ent
 	extents, err := decodeExtents(file.GetExtents(), depots, sentAt)
 	return Entry{
 		File: pbconv.DecodeFile(file), LinkRevision: exnode.Version(file.GetLinkRevision()), FirstExtents: extents,
-		RelativeLinkRevision: exnode.Version(file.GetRelativeLinkRevision()), accessChangeTimeUnixNanos: file.GetAccessChangeTimeUnixNanos(),
-		arrivalTimeUnixNanos: file.GetArrivalTimeUnixNanos(), nameChangeTimeUnixNanos: file.GetTree().GetNameChangeTimeUnixNanos(),
+		RelativeLinkRevision: exnode.Version(file.GetRelativeLinkRevision()), LastRemoval: exnode.Version(file.GetTree().GetLastRemoval()),
+		accessChangeTimeUnixNanos: file.GetAccessChangeTimeUnixNanos(),
+		arrivalTimeUnixNanos:      file.GetArrivalTimeUnixNanos(), nameChangeTimeUnixNanos: file.GetTree().GetNameChangeTimeUnixNanos(),
 	}, err
 }
 

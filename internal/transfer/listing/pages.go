@@ -21,6 +21,7 @@ const (
 	streamStallTimeout = 3 * time.Second
 )
 
+// errNoPlaceholders keeps a reader in place from taking an unfinished tree for a whole one. The last release ignores ListRequest.in_place.
 var errNoPlaceholders = connect.NewError(connect.CodeUnimplemented,
 	errors.New("the managers run an older release, which cannot list what is unfinished; upgrade the managers before the clients"))
 
@@ -28,6 +29,14 @@ var errNoPlaceholders = connect.NewError(connect.CodeUnimplemented,
 type Page struct {
 	*pb.ListResponse
 	SentAt time.Time
+}
+
+// ListFiles returns the files of the page, after the root of the listing if includesRoot is set.
+func (p Page) ListFiles(includesRoot bool) []*pb.File {
+	if includesRoot {
+		return append([]*pb.File{p.GetRoot()}, p.GetFiles()...)
+	}
+	return p.GetFiles()
 }
 
 // ReadPages yields the pages of a listing in order. An error ends the sequence. Of options it uses PageSize, Prefetch and FailOnMove.

@@ -95,7 +95,13 @@ func (b *StatBatcher) joinBatch(ctx context.Context, path string, byteRange *pb.
 	if b.sentPathCount < maxUnbatchedPaths || len(batch.paths) == maxStatBatchPaths {
 		b.startRequestLocked()
 	} else if index == 0 {
-		time.AfterFunc(maxStatBatchDelay, func() { b.flushBatch(batch) })
+		time.AfterFunc(maxStatBatchDelay, func() {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			if b.unsent == batch {
+				b.startRequestLocked()
+			}
+		})
 	}
 	return batch, index
 }
@@ -111,14 +117,6 @@ func (b *StatBatcher) leaveBatch(batch *statBatch) {
 	batch.cancel()
 	if b.unsent == batch {
 		b.unsent = nil
-	}
-}
-
-func (b *StatBatcher) flushBatch(batch *statBatch) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.unsent == batch {
-		b.startRequestLocked()
 	}
 }
 

@@ -102,38 +102,30 @@ func (c *Cache) Close() {
 
 // Stat returns the entry at remotePath, without extents. The policy, version and tree summary of a cached entry may be out of date.
 func (c *Cache) Stat(ctx context.Context, remotePath string) (listing.Entry, error) {
-	isRoot, parentPath := remotePath == c.config.Root, path.Dir(remotePath)
-	if isRoot {
-		parentPath = remotePath
+	if remotePath == c.config.Root {
+		return c.statIn(ctx, remotePath, remotePath)
 	}
-	parent, err := c.getDirectory(ctx, parentPath)
-	switch {
-	case err != nil:
-		return listing.Entry{}, err
-	case parent == nil:
-		return c.reader.Stat(ctx, remotePath, false)
-	case isRoot:
-		return parent.self, nil
-	}
-	file, found := parent.findChild(remotePath)
-	if _, isChanged := parent.changedChildren.Load(remotePath); isChanged && file.Type == exnode.TypeDirectory {
-		return c.statChangedDirectory(ctx, remotePath)
-	} else if found {
-		return file, nil
-	}
-	return listing.Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", remotePath))
+	return c.statIn(ctx, path.Dir(remotePath), remotePath)
 }
 
-// statChangedDirectory takes the entry of a directory from its own listing.
-func (c *Cache) statChangedDirectory(ctx context.Context, remotePath string) (listing.Entry, error) {
-	switch cached, err := c.getDirectory(ctx, remotePath); {
+// statIn takes the entry from the listing of directoryPath, which is its parent or itself.
+func (c *Cache) statIn(ctx context.Context, directoryPath, remotePath string) (listing.Entry, error) {
+	cached, err := c.getDirectory(ctx, directoryPath)
+	switch {
 	case err != nil:
 		return listing.Entry{}, err
 	case cached == nil:
 		return c.reader.Stat(ctx, remotePath, false)
-	default:
+	case directoryPath == remotePath:
 		return cached.self, nil
 	}
+	file, found := cached.findChild(remotePath)
+	if _, isChanged := cached.changedChildren.Load(remotePath); isChanged && file.Type == exnode.TypeDirectory {
+		return c.statIn(ctx, remotePath, remotePath)
+	} else if found {
+		return file, nil
+	}
+	return listing.Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", remotePath))
 }
 
 // List is [listing.Reader.List] for one directory, with FailOnMove, and with entries like those of Stat.
