@@ -120,3 +120,17 @@ func (t *Tree) changeParent(target entry, change func() error) error {
 func (t *Tree) setAttributes(name string, attributes exnode.Attributes) error {
 	return t.withParent(name, func(target entry) error { return t.updateAttributes(target, target.name, attributes) })
 }
+
+// whileWritable gives the owner access to a directory during change. If that succeeds, the directory has the name changed.
+func (e entry) whileWritable(changed entry, change func() error) error {
+	stat, err := e.stat()
+	mode := getPermissions(stat)
+	if err != nil || !hasType(stat, unix.S_IFDIR) || e.setPermissions(stat, mode|ownerAccess) != nil {
+		return change()
+	}
+	stat.Mode |= unix.S_IRWXU
+	if err := change(); err != nil {
+		return errors.Join(err, e.setPermissions(stat, mode))
+	}
+	return changed.setPermissions(stat, mode)
+}

@@ -25,8 +25,8 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 	if _, err := t.ClaimName(name); err != nil {
 		return err
 	}
-	t.setLinkLabel(name, attributes.LinkTarget)
 	return t.withEntry(name, func(final entry) error {
+		t.setLinkLabel(final, attributes.LinkTarget)
 		if err := t.changeParent(final, func() error { return ensureSymlink(final, attributes.LinkTarget) }); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package destination
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"path"
 	"path/filepath"
@@ -25,7 +26,7 @@ const (
 // prepareLabels turns the labels of files and symlinks on for a follower, and for any other download at or below a follower's root.
 func (t *Tree) prepareLabels() {
 	if t.options.DeliveryLog != nil {
-		t.setDirectoryLabel(RootName, followedAttribute, []byte("1"))
+		_ = t.setDirectoryLabel(RootName, followedAttribute, []byte("1"))
 		t.setsLabels = true
 		return
 	}
@@ -55,11 +56,13 @@ func (t *Tree) readLabel(name, attribute string) []byte {
 	return nil
 }
 
-func (t *Tree) setDirectoryLabel(name, attribute string, label []byte) {
-	if directory, err := t.openDirectory(name); err == nil {
-		defer directory.Close()
-		_ = t.changeParent(entry{parentName: name}, func() error { return unix.Fsetxattr(int(directory.Fd()), attribute, label, 0) })
+func (t *Tree) setDirectoryLabel(name, attribute string, label []byte) error {
+	directory, err := t.openDirectory(name)
+	if err != nil {
+		return err
 	}
+	defer directory.Close()
+	return unix.Fsetxattr(int(directory.Fd()), attribute, label, 0)
 }
 
 // GetOutputLabel returns the argument of the last [Tree.SetOutputLabel] of any download for the directory name, or "".
@@ -67,9 +70,14 @@ func (t *Tree) GetOutputLabel(name string) string {
 	return string(t.readLabel(name, outputAttribute))
 }
 
-// SetOutputLabel records that the directory name is the copy of one version of a published output.
+// SetOutputLabel records that the directory name is the copy of one version of a published output. A read-only one is writable for a moment.
 func (t *Tree) SetOutputLabel(name, version string) {
-	t.setDirectoryLabel(name, outputAttribute, []byte(version))
+	if t.GetOutputLabel(name) == version || !errors.Is(t.setDirectoryLabel(name, outputAttribute, []byte(version)), unix.EACCES) {
+		return
+	}
+	_ = t.withParent(name, func(directory entry) error {
+		return directory.whileWritable(directory, func() error { return t.setDirectoryLabel(name, outputAttribute, []byte(version)) })
+	})
 }
 
 func encodeContentLabel(name string, modTimeSeconds int64, summary contentSummary) []byte {
@@ -81,9 +89,9 @@ func formatLinkAttribute(name string) string {
 	return fmt.Sprintf("%s%x", linkAttributePrefix, newNameRecord(path.Base(name)))
 }
 
-func (t *Tree) setLinkLabel(name, target string) {
+func (t *Tree) setLinkLabel(link entry, target string) {
 	if record := newNameRecord(target); t.setsLabels {
-		t.setDirectoryLabel(path.Dir(name), formatLinkAttribute(name), record[:])
+		_ = t.changeParent(link, func() error { return t.setDirectoryLabel(link.parentName, formatLinkAttribute(link.name), record[:]) })
 	}
 }
 

@@ -188,18 +188,8 @@ func (t *Tree) replaceEntry(source, destination string) error {
 
 // replaceWithReadOnly is replaceWith for a source that may be a read-only directory, which must be writable to get another parent.
 func (e entry) replaceWithReadOnly(source entry) error {
-	err := e.replaceWith(source)
-	if !errors.Is(err, unix.EACCES) {
+	if err := e.replaceWith(source); !errors.Is(err, unix.EACCES) {
 		return err
 	}
-	stat, statErr := source.stat()
-	mode := getPermissions(stat)
-	if statErr != nil || !hasType(stat, unix.S_IFDIR) || source.setPermissions(stat, mode|ownerAccess) != nil {
-		return err
-	}
-	stat.Mode |= unix.S_IRWXU
-	if err := e.replaceWith(source); err != nil {
-		return errors.Join(err, source.setPermissions(stat, mode))
-	}
-	return e.setPermissions(stat, mode)
+	return source.whileWritable(e, func() error { return e.replaceWith(source) })
 }

@@ -91,3 +91,17 @@ func TestAdoptedStagingDirectoryTakesNoLaterWriteOfItsDownload(t *testing.T) {
 	requireContent(t, root+"/output/sub/file", "first")
 	requireNames(t, root, "output")
 }
+
+func TestLabelOfAReadOnlyOutputKeepsItsMode(t *testing.T) {
+	root := t.TempDir()
+	if err := unix.Setxattr(root, "user.probe", []byte("1"), 0); err != nil {
+		t.Skip("the temporary directory has no extended attributes: ", err)
+	}
+	require.NoError(t, os.Mkdir(root+"/output", 0o500))
+	tree := openTestTree(t, root)
+	tree.SetOutputLabel("output", "7")
+	require.Equal(t, "7", tree.GetOutputLabel("output"))
+	attributes, _ := tree.statDirectory("output")
+	require.EqualValues(t, 0o500, attributes.Mode)
+	require.NoError(t, tree.Finish())
+}
