@@ -312,14 +312,6 @@ func (f *Feed) newEntry(decoded listing.Entry, isPending bool) entry {
 	return entry{Entry: decoded, isPending: isPending, isStaged: isStaged}
 }
 
-func (f *Feed) decodePath(path []byte) string {
-	return listing.ReplaceRoot(string(path), f.resolvedRoot, f.root)
-}
-
-func (f *Feed) encodePath(path string) []byte {
-	return []byte(listing.ReplaceRoot(path, f.root, f.resolvedRoot))
-}
-
 func (f *Feed) withLock(update func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -3,6 +3,7 @@ package download
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"iter"
 	"sync"
 	"time"
@@ -95,4 +96,12 @@ func (c *catalog) takeReports() (reports []*pb.SuspectReplica) {
 	reports, c.reports = c.reports, nil
 	c.isReporting = len(reports) > 0
 	return reports
+}
+
+// getLocalMode keeps a shared, sticky directory, such as an implicitly created parent, from being writable by every user of the reader's machine.
+func getLocalMode(mode fs.FileMode) fs.FileMode {
+	if mode&fs.ModeSticky != 0 {
+		return mode.Perm() &^ 0o022
+	}
+	return mode
 }

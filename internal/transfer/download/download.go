@@ -6,6 +6,7 @@
 package download
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,7 +16,9 @@ import (
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
@@ -73,4 +76,21 @@ func (e *Engine) Close() {
 	e.reads.close()
 	e.cache.Close()
 	e.catalog.reporter.Wait()
+}
+
+// newSiteCache returns nil for a reader that has no managers to ask, or no site.
+func newSiteCache(config Config) *fetch.SiteCache {
+	if config.Caches == nil || config.Site == "" {
+		return nil
+	}
+	return fetch.NewSiteCache(func(ctx context.Context) (depots []exnode.Depot, _ error) {
+		response, err := config.Maintenance.ListDepots(ctx, &pb.ListDepotsRequest{Site: string(config.Site)})
+		for _, info := range response.GetDepots() {
+			depot, err := pbconv.DecodeDepot(info.GetDepot())
+			if err == nil && depot.Site == config.Site && info.GetCache() != nil && info.GetOnline() && !info.GetDraining() {
+				depots = append(depots, depot)
+			}
+		}
+		return depots, err
+	})
 }

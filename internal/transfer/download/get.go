@@ -15,7 +15,6 @@ import (
 	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
-	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
@@ -75,33 +74,6 @@ func (e *Engine) addRemoteTree(ctx context.Context, t *treeDownload) error {
 		}
 	}
 	return err
-}
-
-// restartReplaced downloads the new content of files that were replaced after they were listed.
-func (e *Engine) restartReplaced(ctx context.Context, t *treeDownload) error {
-	for restartCount := 0; ; restartCount++ {
-		t.jobs.Wait()
-		paths := t.results.takeReplaced()
-		if len(paths) == 0 {
-			return nil
-		}
-		for _, path := range paths {
-			switch entry, err := t.findReplacement(ctx, path); {
-			case connect.CodeOf(err) == connect.CodeNotFound:
-				t.results.addError(fmt.Errorf("a file was removed during the download: %w", err))
-			case connect.CodeOf(err) == connect.CodeAborted:
-				t.results.addError(err)
-			case err != nil:
-				return err
-			case entry.Unreadable:
-				t.results.addError(listing.NewUnreadableError(entry.File))
-			case restartCount == maxRestarts:
-				t.results.addError(fmt.Errorf("%q: %w", path, fetch.ErrContentReplaced))
-			default:
-				t.addEntry(ctx, e.catalog.newExNode(ctx, entry))
-			}
-		}
-	}
 }
 
 // GetPortable is Get for the contents of a portable exNode. It ignores options.Follow.

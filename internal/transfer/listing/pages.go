@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -110,4 +111,36 @@ func (r Reader) streamPages(ctx context.Context, request *pb.ListRequest) <-chan
 		}
 	}()
 	return pages
+}
+
+// GuardWalk is [Options.FailOnMove] for a walk of the tree at path that is paged by another RPC than List.
+// It calls walk, and returns a conflict in place of its success or its NotFound if entries were moved meanwhile.
+func (r Reader) GuardWalk(ctx context.Context, path string, walk func() error) error {
+	request := &pb.ListRequest{Path: []byte(path), Limit: 1, SkipLeaseWait: true}
+	before, err := r.Files.List(ctx, request)
+	if err != nil {
+		return err
+	}
+	walkErr := walk()
+	if !isDirectoryPage(before) || walkErr != nil && connect.CodeOf(walkErr) != connect.CodeNotFound {
+		return walkErr
+	}
+	request.ContinuesRevision = before.GetRevision()
+	_, err = r.Files.List(ctx, request)
+	return cmp.Or(err, walkErr)
+}
+
+func isDirectoryPage(page *pb.ListResponse) bool {
+	return page.GetRoot().GetAttributes().GetType() == pb.FileType_FILE_TYPE_DIRECTORY
+}
+
+// ListStagedTrees returns the staged paths whose trees hold what will be published at or below path.
+func (r Reader) ListStagedTrees(ctx context.Context, path string) (trees [][]byte, _ error) {
+	for request := (&pb.ListStagedTreesRequest{Path: []byte(path)}); ; {
+		page, err := r.Files.ListStagedTrees(ctx, request)
+		trees = append(trees, page.GetPaths()...)
+		if request.Cursor = page.GetNextCursor(); err != nil || len(request.Cursor) == 0 {
+			return trees, err
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -206,4 +207,64 @@ func (s *store) syncParents(names []changefeed.Path) error {
 
 func writeSynced(localPath string, data []byte) error {
 	return cmp.Or(os.WriteFile(localPath, data, 0o600), atomicfile.SyncPath(localPath))
+}
+
+// A network file system may have no locks, or locks that hold on one host only. There the later of two subscriptions takes over.
+
+var errTakenOver = errors.New("another subscription has started")
+
+func (s *store) getOwnerPath() string { return s.stateDirectory + "/owner" }
+
+// claimOwnership leaves ownerID empty if the disk is full, which must not keep a subscription from starting.
+func (s *store) claimOwnership() {
+	if ownerID := rand.Text(); writeSynced(s.getOwnerPath(), []byte(ownerID)) == nil {
+		s.ownerID = ownerID
+	}
+}
+
+func (s *store) checkOwnership() error {
+	if ownerID, err := os.ReadFile(s.getOwnerPath()); err == nil && s.ownerID != "" && string(ownerID) != s.ownerID {
+		return fmt.Errorf("%w in %s", errTakenOver, s.localDirectory)
+	}
+	return nil
+}
+
+// The log of records only grows, and the position says how much of it counts. So one rename commits both.
+
+const recordsPrefix = "records-"
+
+func (s *store) getRecordsPath(generation uint64) string {
+	return filepath.Join(s.stateDirectory, fmt.Sprint(recordsPrefix, generation))
+}
+
+// readRecords sets log.Tail. If the file is missing or short, as after a purge of scratch, the feed rebuilds the records.
+func (s *store) readRecords(log *changefeed.RecordLog) error {
+	data, err := os.ReadFile(s.getRecordsPath(log.Generation))
+	if log.Tail = data[:max(0, min(log.Size, int64(len(data))))]; errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (s *store) writeRecords(log changefeed.RecordLog) error {
+	if len(log.Tail) == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(s.getRecordsPath(log.Generation), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(log.Tail, log.Size-int64(len(log.Tail)))
+	return cmp.Or(err, atomicfile.Sync(file), file.Close())
+}
+
+// removeOtherRecords leaves what it cannot remove to its next call.
+func (s *store) removeOtherRecords() {
+	children, _ := os.ReadDir(s.stateDirectory)
+	for _, child := range children {
+		childPath := filepath.Join(s.stateDirectory, child.Name())
+		if strings.HasPrefix(child.Name(), recordsPrefix) && childPath != s.getRecordsPath(s.generation) {
+			_ = os.Remove(childPath)
+		}
+	}
 }

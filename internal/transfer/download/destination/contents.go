@@ -43,7 +43,9 @@ func (t *Tree) readContents(directoryName string, isNew bool) (directoryContents
 		return contents, nil
 	}
 	directory, err := t.openDirectory(directoryName)
-	defer directory.Close()
+	if err == nil {
+		defer directory.Close()
+	}
 	for err == nil {
 		var names []string
 		names, err = directory.Readdirnames(namesPerRead)
