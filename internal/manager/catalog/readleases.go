@@ -26,8 +26,8 @@ const (
 
 // leaseDirectories checks a request and leaves it for updateReadLeases.
 func (t *transaction) leaseDirectories(request *pb.RevalidateRequest) error {
-	if count, length := len(request.GetScopes()), len(request.GetHolderId()); count > maxLeaseScopes || length > maxCacheIDLength {
-		return core.Reject(connect.CodeInvalidArgument, "the request has %d scopes and a holder_id of %d bytes, the limits are %d and %d",
+	if count, length := len(request.GetScopes()), len(request.GetCacheId()); count > maxLeaseScopes || length > maxCacheIDLength {
+		return core.Reject(connect.CodeInvalidArgument, "the request has %d scopes and a cache_id of %d bytes, the limits are %d and %d",
 			count, length, maxLeaseScopes, maxCacheIDLength)
 	}
 	for _, scope := range request.GetScopes() {
@@ -45,7 +45,7 @@ func (t *transaction) leaseDirectories(request *pb.RevalidateRequest) error {
 // updateReadLeases is called for each committed transaction, before any view shows it.
 func (s *Store) updateReadLeases(t *transaction) {
 	if request := t.leaseRequest; request != nil {
-		cache := readlease.Cache{User: t.Caller.GetName(), ID: string(request.GetHolderId())}
+		cache := readlease.Cache{User: t.Caller.GetName(), ID: string(request.GetCacheId())}
 		scopes := make([]readlease.Scope, len(request.GetScopes()))
 		for index, scope := range request.GetScopes() {
 			scopes[index] = readlease.Scope{Path: string(scope.GetPath()), IsTree: scope.GetIsTree()}

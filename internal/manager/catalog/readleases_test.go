@@ -36,7 +36,7 @@ func TestCommandThatChangesNothingWaitsForEarlierRecall(t *testing.T) {
 				s := startSession(t)
 				s.mustSaveFile(catalogtest.NewFile("/run/old", 0))
 				grantTime := time.Now()
-				lease := &pb.RevalidateRequest{HolderId: []byte("mount"), Scopes: []*pb.CacheScope{{Path: []byte("/run")}}}
+				lease := &pb.RevalidateRequest{CacheId: []byte("mount"), Scopes: []*pb.CacheScope{{Path: []byte("/run")}}}
 				s.MustPropose(s.ctx, &pb.Command{Operation: &pb.Command_Revalidate{Revalidate: lease}})
 				ctx, cancel := context.WithTimeout(s.ctx, time.Second)
 				defer cancel()

@@ -23,7 +23,7 @@ func (s *Service) Revalidate(ctx context.Context, request *pb.RevalidateRequest)
 		return nil, err
 	}
 	view, err := s.waitForView(ctx, request.GetWaitNanos(), func(view *catalog.View) bool {
-		recall := s.Catalog.GetOldestRecall(ctx, request.GetHolderId())
+		recall := s.Catalog.GetOldestRecall(ctx, request.GetCacheId())
 		return recall != 0 && recall <= view.Revision()
 	})
 	if err != nil {
@@ -43,7 +43,7 @@ func (s *Service) Revalidate(ctx context.Context, request *pb.RevalidateRequest)
 
 // submitLeaseRequest proposes the request if it changes a lease. Either way, this manager's next view is linearizable.
 func (s *Service) submitLeaseRequest(ctx context.Context, request *pb.RevalidateRequest) error {
-	recall := s.Catalog.GetOldestRecall(ctx, request.GetHolderId())
+	recall := s.Catalog.GetOldestRecall(ctx, request.GetCacheId())
 	if len(request.GetScopes()) > 0 || request.GetRelease() || recall != 0 && uint64(recall) <= request.GetAfterRevision() {
 		_, err := s.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_Revalidate{Revalidate: request}})
 		return err

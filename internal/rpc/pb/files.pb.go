@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1372,7 +1373,7 @@ type RevalidateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	AfterRevision uint64                 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"` // the holder has dropped what every change up to this revision outdated
-	HolderId      []byte                 `protobuf:"bytes,3,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`                 // random, up to 32 bytes
+	CacheId       []byte                 `protobuf:"bytes,3,opt,name=cache_id,json=cacheId,proto3" json:"cache_id,omitempty"`                    // random, up to 32 bytes
 	Scopes        []*CacheScope          `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`                                     // up to 64, on which to take or renew leases
 	WaitNanos     int64                  `protobuf:"varint,5,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`             // wait this long for a change that the holder has to acknowledge
 	Release       bool                   `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`                                  // end all the holder's leases
@@ -1424,9 +1425,9 @@ func (x *RevalidateRequest) GetAfterRevision() uint64 {
 	return 0
 }
 
-func (x *RevalidateRequest) GetHolderId() []byte {
+func (x *RevalidateRequest) GetCacheId() []byte {
 	if x != nil {
-		return x.HolderId
+		return x.CacheId
 	}
 	return nil
 }
@@ -3487,11 +3488,11 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\n" +
 	"CacheScope\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x17\n" +
-	"\ais_tree\x18\x02 \x01(\bR\x06isTree\"\xd4\x01\n" +
+	"\ais_tree\x18\x02 \x01(\bR\x06isTree\"\xd2\x01\n" +
 	"\x11RevalidateRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12%\n" +
-	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1b\n" +
-	"\tholder_id\x18\x03 \x01(\fR\bholderId\x12.\n" +
+	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x19\n" +
+	"\bcache_id\x18\x03 \x01(\fR\acacheId\x12.\n" +
 	"\x06scopes\x18\x04 \x03(\v2\x16.depotfs.v1.CacheScopeR\x06scopes\x12\x1d\n" +
 	"\n" +
 	"wait_nanos\x18\x05 \x01(\x03R\twaitNanos\x12\x18\n" +

@@ -86,7 +86,7 @@ func (c *Cache) requestLease(s scope) *request {
 }
 
 func (c *Cache) newRevalidation() *pb.RevalidateRequest {
-	return &pb.RevalidateRequest{Path: []byte(c.config.Root), AfterRevision: c.revision, HolderId: c.cacheID}
+	return &pb.RevalidateRequest{Path: []byte(c.config.Root), AfterRevision: c.revision, CacheId: c.cacheID}
 }
 
 // waitUntilAcknowledgeable must precede the sending of a result of newRevalidation.

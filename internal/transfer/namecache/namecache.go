@@ -96,7 +96,7 @@ func (c *Cache) Close() {
 		time.Sleep(time.Until(subleasedUntil))
 		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 		defer cancel()
-		_, _ = c.config.Files.Revalidate(ctx, &pb.RevalidateRequest{Path: []byte(c.config.Root), HolderId: c.cacheID, Release: true})
+		_, _ = c.config.Files.Revalidate(ctx, &pb.RevalidateRequest{Path: []byte(c.config.Root), CacheId: c.cacheID, Release: true})
 	}
 }
 
