@@ -158,11 +158,12 @@ func (t *treeDownload) startFile(ctx context.Context, node exnode.ExNode, avoide
 		pending.startCompletion(ctx, job)
 		return
 	}
-	isUnused, _ := t.tree.ClaimName(job.localName)                               // the planner meets the error again
-	if isUnused && node.Size <= fetch.MaxRequestBytes && node.ExtentCount <= 1 { // its plan takes no I/O
+	isUnused, _ := t.tree.ClaimName(job.localName) // the planner meets the error again
+	// Such a file is planned without I/O. A large one, or a follower's, is worth a look at what another download may have written since.
+	if isUnused && node.Size <= fetch.MaxRequestBytes && node.ExtentCount <= 1 && t.deliveryLog == nil {
 		job.releaseReference(job.planFile(ctx, true))
 	} else {
-		job.startPlanner(func() error { return job.planFile(ctx, isUnused) })
+		job.startPlanner(func() error { return job.planFile(ctx, false) })
 	}
 }
 

@@ -221,3 +221,15 @@ func TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeenWithoutExtendedAt
 		knownbug.ExpectFailure(t, err != nil, "without extended attributes, a follower keeps another download's version as the user's")
 	})
 }
+
+func TestFollowerKeepsAnIdenticalFileThatAppearsInItsOwnDirectory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.saveFile("/run/a", []byte("1"), 64)
+		waitForFollower := f.startFollow(time.Minute)
+		synctest.Wait()
+		require.NoError(t, os.WriteFile(f.localRoot+"/b", []byte("2"), 0o600))
+		f.saveFile("/run/b", []byte("2"), 64)
+		require.NoError(t, waitForFollower())
+		f.requireLocalFiles(map[string][]byte{"a": []byte("1"), "b": []byte("2")})
+	})
+}
