@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/manager/fileservice/fileservicetest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
@@ -115,6 +116,20 @@ func TestAbandonedMoveKeepsALaterSave(t *testing.T) {
 		return err
 	})
 	require.True(t, isKept)
+}
+
+func TestRemovalOfATreeByAKilledClientKeepsAFileThatIsAddedLater(t *testing.T) {
+	f := newRemovalFixture(t)
+	f.saveFile("/run/file")
+	deliverLate := f.abandonRequest(t, func() error {
+		_, err := f.client.Remove(f.ctx, "/run", RemoveOptions{Recursive: true})
+		return err
+	})
+	f.saveFile("/run/later")
+	_ = deliverLate()
+
+	_, err := f.client.Stat(f.ctx, "/run/later")
+	knownbug.ExpectFailure(t, err == nil, "the delayed rm -r of a killed client takes what is saved into its directory afterwards")
 }
 
 func TestMoveToExistingDirectoryDoesNotRecreateIt(t *testing.T) {
