@@ -68,8 +68,27 @@ Three rules and 34.4 GB of `put` on 8 sites of 25 depots: the first two sites we
 | An extent was queued only in the flow of its first missing pin | The flow is drawn from the missing pins. That affects only the shares, since a task offers its extent to all of them |
 | The puts gave each rule's site 15 GB, as without rules | None. That is 230 MB/s of the 262 of a site's disks, so more would only slow the upload |
 
-The changes were not timed at that scale. A site under heavier use still gets one copy at a time. Where the upload missed S, the copy to S replaces the
+The changes were not timed at that scale. Where the upload missed S, the copy to S replaces the
 unpinned replica that is listed last, which may be the one at the writer's site.
+
+## A share of a busy site
+
+A site with over one user transfer for each four depots still got one copy at a time. `go run ./bench/hosts -duration 20s -file-size 32MiB augment-link augment-disks` has
+four hosts download at a site of eight depots, beside an augment to it. Either its link of 110 Mbit/s is the limit, or its disks of 2.5 MB/s are. Every run is listed. Two or three clusters
+shared twelve reserved cores of a busy machine, and the first two rows include runs of 16 and 30 s. The run on starved cores had six.
+
+| Copies in flight | Link: users' loss, % | Link: copies, MB/s | Disks: users' loss, % | Disks: copies, MB/s |
+|---|---|---|---|---|
+| One, as before | 10, 8, 2, 7, 8 | 1.5, 1.5, 1.3, 1.3, 1.1 | -3, -27, -2, 1, 5 | 1.7, 1.4, 1.5, 1.0, 1.3 |
+| The usual window | 11, 16, 2, 7 | 1.8, 1.6, 0.9, 1.3 | -17, -9, 3, -3 | 1.4, 2.2, 2.4, 1.3 |
+| Also one for each four user transfers (one run, on starved cores, where the first row had 14, 1.3, 31 and 2.3) | 46 | 4.7 | 34 | 6.0 |
+| **Chosen:** of those transfers, at most one for each depot counts | 12, 20 | 1.7, 2.5 | -4, 1 | 1.4, 1.3 |
+
+**Wrong guess: that the special window was the limit.** Without it, the window is what the site has received in 3 s. Users slow a copy until one extent takes longer than that, so the window
+never admits a second. The share therefore counts batches. On a full link TCP divides by streams, and a download through the site cache has about one for each depot.
+
+With slow disks, no gain shows beside the download. That lasted about 12 s, and only listed copies count, of which one takes 6 s or more. Beside small reads, the copies rose from
+9.0 to 10.4 MB/s to 11.2 to 13.1 in both layouts, and the reads' median from 0.64 to 0.75 s to 0.80 to 0.91. A site of 25 depots gets seven copies at a time, which was not timed.
 
 ## Open
 

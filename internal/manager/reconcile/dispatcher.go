@@ -113,7 +113,9 @@ func (d *dispatcher) run(ctx context.Context) {
 func (d *dispatcher) newSnapshot(view *catalog.View) *plan.Snapshot {
 	current := plan.NewSnapshot(view, d.config.Resolver)
 	current.Space.ReservedSites = d.reclaimer.GetReservedSites()
-	current.OverloadedSites = slices.Concat(d.backlogs[plan.ScopeUnsettled].Load().overloadedSites, d.backlogs[plan.ScopeAffected].Load().overloadedSites)
+	for index := range d.backlogs {
+		current.OverloadedSites = append(current.OverloadedSites, d.backlogs[index].Load().overloadedSites...)
+	}
 	current.SilentSites = d.config.ListSilentSites()
 	failedSites := exnode.SubtractSites(d.peers.listPenalizedSites(time.Now()), current.SilentSites)
 	current.UnansweredSites = slices.Concat(failedSites, current.SilentSites)
@@ -137,15 +139,11 @@ func (d *dispatcher) runRound(ctx context.Context) {
 // planRound moves tasks from the queue into batches, and charges the limits with them.
 func (d *dispatcher) planRound(view *catalog.View) *round {
 	directory := d.config.Resolver.ListDepots(view)
-	userTransfers, depotCounts := map[exnode.Site]int{}, map[exnode.Site]int{}
+	userTransfers := map[exnode.Site]int{}
 	for _, info := range directory {
 		if info.GetOnline() {
 			userTransfers[exnode.Site(info.GetDepot().GetSite())] += int(info.GetActiveTransfers())
-			depotCounts[exnode.Site(info.GetDepot().GetSite())]++
 		}
-	}
-	for site, depotCount := range depotCounts {
-		d.pacer.getLink(site).onlineDepotCount = depotCount
 	}
 	candidates := plan.ListCandidates(view, directory)
 	for index, candidate := range candidates {
@@ -159,6 +157,9 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 
 	current := newRound(d, d.newSnapshot(view), userTransfers)
 	defer current.snapshot.Close()
+	for site, depots := range current.snapshot.Space.Depots {
+		d.pacer.getLink(site).depotCount = len(depots)
+	}
 	d.peers.rewindTrials()
 	d.peers.dropExpired(time.Now())
 	current.reviewBatches()

@@ -13,8 +13,6 @@ import (
 const (
 	// busyDuration bridges the gaps between a user's transfers, and between heartbeats.
 	busyDuration = 2 * time.Second
-	// A site with over one user transfer for each depotsPerUserTransfer depots gets its copies above k one at a time.
-	depotsPerUserTransfer = 4
 	// minRepairRate, in bytes per second, keeps a small loss from being spread over the whole repair window.
 	minRepairRate = 512 << 10
 )
@@ -42,9 +40,8 @@ type siteLink struct {
 	inbound, outbound meter
 	depots            map[exnode.DepotID]*depotLoad
 	busyUntil         time.Time
-	heavilyUsedUntil  time.Time // see depotsPerUserTransfer
 	userTransferCount int
-	onlineDepotCount  int
+	depotCount        int // that accept new replicas
 	// Every update since queuedSince has found an inbound queue.
 	queuedSince time.Time
 	// receivedCost only grows. It was sampleStartCost at queuedSince, and intervalStartCost at the last takeQueuedRates.
@@ -113,9 +110,6 @@ func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exno
 		p.getLink(site).userTransferCount = transferCount
 		if transferCount > 0 {
 			p.getLink(site).busyUntil = now.Add(busyDuration)
-		}
-		if link := p.getLink(site); transferCount*depotsPerUserTransfer > link.onlineDepotCount {
-			link.heavilyUsedUntil = link.busyUntil
 		}
 	}
 }

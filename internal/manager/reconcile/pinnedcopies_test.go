@@ -11,19 +11,28 @@ import (
 	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
-func TestFewUserTransfersDoNotShrinkTheWindowOfASiteOfManyDepots(t *testing.T) {
-	const siteRate = 200e6
+func TestCopiesAboveKGetAShareOfASiteWhoseUsersSlowThem(t *testing.T) {
 	for _, test := range []struct {
-		depotCount, transferCount int
-		isLimited                 bool
-	}{{1, 0, false}, {1, 1, true}, {3, 1, true}, {25, 1, false}, {25, 6, false}, {25, 7, true}} {
+		depotCount, transferCount, expectedCount int
+		copyRate                                 float64
+	}{{25, 0, 1, 1e6}, {25, 4, 1, 1e6}, {25, 5, 2, 1e6}, {25, 100, 7, 1e6}, {3, 100, 1, 1e6}, {25, 100, minBatchCount, 0}} {
 		p := newPacer()
-		link := p.getLink("a")
-		link.onlineDepotCount = test.depotCount
 		p.update(time.Now(), 0, map[exnode.Site]int{"a": test.transferCount}, nil)
-		window := p.computeWindow(&meter{recentCost: siteRate}, initialWindowCost, "a", urgency{priority: plan.PriorityPolicy})
-		require.Equal(t, test.isLimited, window < siteRate, "%+v", test)
+		inbound := &p.getLink("a").inbound
+		inbound.recentCost, p.getLink("a").depotCount = test.copyRate, test.depotCount
+		for p.hasSiteRoom("a", openingShare, urgency{priority: plan.PriorityPolicy}) {
+			(&copyBatch{charges: map[*meter]float64{}}).chargeMeter(inbound, exnode.MaxExtentSize)
+		}
+		require.Equal(t, test.expectedCount, inbound.receivingCount, "%+v", test)
 	}
+}
+
+func TestUsersDoNotShrinkTheWindowOfCopiesThatStayFast(t *testing.T) {
+	const siteRate = 200e6
+	p := newPacer()
+	p.update(time.Now(), 0, map[exnode.Site]int{"a": 8}, nil)
+	p.getLink("a").inbound = meter{recentCost: siteRate, limitingCost: siteRate, receivingCount: 3}
+	require.True(t, p.hasSiteRoom("a", openingShare, urgency{priority: plan.PriorityPolicy}))
 }
 
 func TestRuleCausesNoUnpinnedCopyWhileAPinnedSiteWaits(t *testing.T) {

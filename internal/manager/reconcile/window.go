@@ -28,6 +28,9 @@ const (
 	openingShare = 0.75
 	// Beyond its window and minBatchCount, a meter needs minBatchRate for each batch. Slower ones would seem silent and time out.
 	minBatchCount, minBatchRate = 4, 2 * exnode.BlockSize
+	// A site may receive one batch of copies above k for this many of its user transfers, of which
+	// at most one for each depot counts. More copies take half of a full link (journal/standing-rules.md).
+	userTransfersPerCopy = 4
 	// maxDepotBatches bounds the batches that wait for one depot's syncs.
 	maxDepotBatches = 64
 	// maxUnlistedCopies makes copies wait for the catalog. A copy counts until its commit, except
@@ -36,8 +39,8 @@ const (
 	unconfirmedTime   = 10 * time.Second
 )
 
-// computeWindow returns the window of measured, which starts from leastCost and belongs to site.
-func (p *pacer) computeWindow(measured *meter, leastCost float64, site exnode.Site, work urgency) float64 {
+// computeWindow returns the window of measured, which starts from leastCost.
+func (p *pacer) computeWindow(measured *meter, leastCost float64, work urgency) float64 {
 	if work.priority.IsRepair() && work.isBackground() {
 		leastCost *= min(max(1, float64(p.bytesPerSite)/initialBacklogDivisor/initialWindowCost), maxInitialFactor)
 		if measured.recentSeconds > 1 {
@@ -45,11 +48,8 @@ func (p *pacer) computeWindow(measured *meter, leastCost float64, site exnode.Si
 		}
 	}
 	window := max(measured.getRate()*p.windowTime.Seconds(), leastCost)
-	switch {
-	case !work.isBackground():
+	if !work.isBackground() {
 		window = 2*window + 8*leastCost // the most urgent copies wait for no others
-	case !work.priority.IsRepair() && p.now.Before(p.getLink(site).heavilyUsedUntil):
-		window = initialWindowCost
 	}
 	return window
 }
@@ -57,14 +57,23 @@ func (p *pacer) computeWindow(measured *meter, leastCost float64, site exnode.Si
 // hasSiteRoom reports whether less than share of the inbound window of site is in use.
 func (p *pacer) hasSiteRoom(site exnode.Site, share float64, work urgency) bool {
 	inbound := &p.getLink(site).inbound
-	return inbound.limitingCost < share*p.computeWindow(inbound, initialWindowCost, site, work) || p.needsProbe(inbound, work)
+	return inbound.limitingCost < share*p.computeWindow(inbound, initialWindowCost, work) || p.needsProbe(inbound, work) ||
+		p.isBelowFairShare(site, work)
+}
+
+// isBelowFairShare reports whether a copy above k may exceed the window of site. Users can slow
+// a copy so much that the window, which follows the rate, would never admit a second one.
+func (p *pacer) isBelowFairShare(site exnode.Site, work urgency) bool {
+	link := p.getLink(site)
+	return !work.priority.IsRepair() && link.inbound.hasRateForBatch() &&
+		link.inbound.receivingCount*userTransfersPerCopy < min(link.userTransferCount, link.depotCount)
 }
 
 // hasDepotRoom reports whether less than share of the inbound window of target is in use.
 func (r *round) hasDepotRoom(target exnode.Depot, share float64, work urgency) bool {
 	inbound := &r.pacer.getDepotLoad(target).inbound
 	leastCost := max(initialWindowCost/max(1, len(r.snapshot.Space.Depots[target.Site])), minWindowCost)
-	window := r.pacer.computeWindow(inbound, float64(leastCost), target.Site, work)
+	window := r.pacer.computeWindow(inbound, float64(leastCost), work)
 	if work.priority.IsRepair() {
 		window = max(window, depotWindowFactor*inbound.getRate()*r.pacer.windowTime.Seconds())
 	}
@@ -74,7 +83,7 @@ func (r *round) hasDepotRoom(target exnode.Depot, share float64, work urgency) b
 // hasSourceRoom reports whether source and its site can send another copy.
 func (p *pacer) hasSourceRoom(source exnode.Depot, work urgency) bool {
 	hasRoom := func(outbound *meter) bool {
-		return outbound.limitingCost < p.computeWindow(outbound, initialWindowCost, source.Site, work) ||
+		return outbound.limitingCost < p.computeWindow(outbound, initialWindowCost, work) ||
 			p.needsProbe(outbound, work) || outbound.hasRateForBatch() && minSpeedup*outbound.bestBatchRate >= p.bestBatchRate
 	}
 	return hasRoom(&p.getDepotLoad(source).outbound) && hasRoom(&p.getLink(source.Site).outbound)
