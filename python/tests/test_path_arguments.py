@@ -169,3 +169,8 @@ def test_open_file_that_a_path_cannot_replace_is_refused(
     with pytest.raises(TypeError, match="expected a path or an uncompressed local file"):
         DepotFileSystem().get(file_url, fsspec.open(f"{protocol}://{tmp_path}/copy", "wb", compression=compression))
     assert not (tmp_path / "copy").exists()
+
+
+def test_pipe_takes_a_path_object(file_url: str) -> None:
+    DepotFileSystem().pipe(Path(file_url.removeprefix("depotfs://")), b"new")
+    assert DepotFileSystem().cat_file(file_url) == b"new"

@@ -414,6 +414,9 @@ class DepotFileSystem(AsyncFileSystem):
             return base64.b64decode(entry["content"])[start:end]
         return await run_in_thread(lambda: self.client.read_range(entry, start, end))
 
+    async def _pipe(self, path: Any, *args: Any, **kwargs: Any) -> Any:
+        return await super()._pipe(stringify_path(path) if is_single_path(path) else path, *args, **kwargs)
+
     async def _pipe_file(self, path: str, value: Any, mode: str = "overwrite", **_: Any) -> None:
         def add_to_transaction() -> None:
             with defer_cancellation(), self.open(path, WRITE_MODES[mode]) as output:
