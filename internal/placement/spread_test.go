@@ -111,6 +111,15 @@ func TestSlowSiteGetsNoReplicaWhileItHasReaders(t *testing.T) {
 	require.ElementsMatch(t, []exnode.Site{formatSite(0), formatSite(1), formatSite(3)}, slices.Collect(maps.Keys(counts)))
 }
 
+func TestSiteThatItsReadersMakeSeemSlowIsUsedWhileAllFastSitesWrite(t *testing.T) {
+	pool := newPoolWithRates(100e6, 100e6, 20e6, 10e6)
+	for index, site := range pool.sites {
+		pool.RecordLoad(testTime, site.depots[0].candidate.ID, &pb.DepotLoad{HasReader: true, HasWriter: index < 2, FreeBytes: 1 << 40})
+	}
+	counts := countTargets(t, pool, TargetRequest{Request: Request{Count: 1, Length: 1 << 20}})
+	require.ElementsMatch(t, []exnode.Site{formatSite(0), formatSite(1), formatSite(2)}, slices.Collect(maps.Keys(counts)))
+}
+
 func exchangeLoad(now time.Time, meter, coordinator *LoadMeter) {
 	report, _ := meter.GetReport(now)
 	coordinator.RecordReport(now, report)

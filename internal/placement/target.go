@@ -30,6 +30,9 @@ const (
 	// another while the fast sites suffice, because followers may need its uplink. Toward the end its time counts slowSiteMargin
 	// times: its link is full at its measured rate, while the estimates of the others are too high.
 	slowSiteFactor, slowSiteMargin = 4, 2
+	// While the fast sites do not suffice, their rates are those of full links, whereas readers lower that of their site.
+	// Those are then protected only beyond busyPoolSlowFactor, or sites of a third of the best rate would stay idle.
+	busyPoolSlowFactor = 8
 )
 
 func (p *Pool) areDisksTheLimit(now time.Time) bool {
@@ -142,8 +145,12 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 	if len(sites) > request.Count {
 		sites = keepPreferred(sites, func(site *sitePool) bool { return !request.AvoidsLocalSite || site.name != request.LocalSite })
 	}
-	needsFastSite := request.Count > 1 && p.getTypicalRates(now).spareRelayRate > 0
-	sites = keepPreferred(sites, func(site *sitePool) bool { return !p.isSlow(site) || !needsFastSite && !loads[site].hasReader })
+	sites = keepPreferred(sites, func(site *sitePool) bool {
+		if p.getTypicalRates(now).spareRelayRate > 0 {
+			return !p.isSlow(site) || request.Count == 1 && !loads[site].hasReader
+		}
+		return !loads[site].hasReader || busyPoolSlowFactor*p.getAssumedRate(site) >= p.maxLinkRate
+	})
 	if keepQuick(estimateSeconds, maxSlowdown); request.Count > 1 {
 		keepQuick(estimateLinkSeconds, maxSlowdown)
 	}
