@@ -22,18 +22,28 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-func TestAllocatedSpaceIsHeldUntilStoredAndFreed(t *testing.T) {
+func TestAllocatedSpaceIsReservedUntilStoredAndFreed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 0)
 	depot := f.addDepot(depottest.Options{Capacity: largeLength}).Depot
 	extents := f.generateExtents(largeLength)
 	keys := []exnode.ManageKey{extents[0].keys[0], exnode.NewManageKey()}
-	items := []depotclient.AllocateItem{{Key: keys[0].WriteKey(), Length: largeLength}, {Key: keys[1].WriteKey(), Length: 1}}
-	for range 2 {
-		allocations, err := f.client.Allocate(t.Context(), depot, items, time.Minute)
+	client := f.dialer.NewClient(identity.RoleDepot)
+	defer client.CloseIdleConnections()
+	allocate := func() []*pb.AllocationInfo {
+		request := &pb.AllocateRequest{LeaseNanos: int64(time.Minute)}
+		for index, length := range []int64{largeLength, 1} {
+			key := keys[index].WriteKey()
+			request.Items = append(request.Items, &pb.AllocateRequest_Item{WriteKey: key[:], Length: length})
+		}
+		response, err := pbconnect.NewDepotServiceClient(client, "https://"+depot.Address).Allocate(t.Context(), request)
 		require.NoError(t, err)
-		require.NoError(t, allocations[0].Err)
-		require.ErrorIs(t, allocations[1].Err, depotclient.ErrNoSpace)
+		return response.GetAllocations()
+	}
+	for range 2 {
+		allocations := allocate()
+		require.Equal(t, pb.ItemOutcome_ITEM_OUTCOME_OK, allocations[0].GetOutcome())
+		require.Equal(t, pb.ItemOutcome_ITEM_OUTCOME_NO_SPACE, allocations[1].GetOutcome())
 	}
 	refreshed, err := f.client.Refresh(t.Context(), depot, keys, depotclient.LongestLease)
 	require.NoError(t, err)
@@ -42,8 +52,7 @@ func TestAllocatedSpaceIsHeldUntilStoredAndFreed(t *testing.T) {
 	require.ErrorIs(t, results[0].Err, depotclient.ErrIncomplete)
 
 	require.NoError(t, f.sendStoreRequest(f.buildStoreRequest(extents))[0].Err)
-	_, err = f.client.Allocate(t.Context(), depot, items, time.Minute) // a delayed retry
-	require.NoError(t, err)
+	allocate() // a delayed retry
 	f.requireLoadable(0, extents...)
 
 	require.NoError(t, f.client.Free(t.Context(), depot, keys))

@@ -48,13 +48,15 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 		extent := request.task.Extent
 		start, end := request.task.getRemainingRange()
 		firstBlock, endBlock := int(start/exnode.BlockSize), exnode.CountBlocks(end)
-		request.hashes = a.job.hashes.get(extent)
+		listKey := hashListKey{extent.Digest, extent.Length}
+		request.hashes, _ = a.job.hashLists.Get(listKey)
 		items[index] = depotclient.LoadItem{
 			Key: request.source.ReadKey, Length: extent.Length, Digest: extent.Digest,
 			FirstBlock: firstBlock, BlockCount: endBlock - firstBlock, Hashes: request.hashes, ReadsAhead: request.task.isBulk(),
 			OnHashes: func(hashes exnode.BlockHashes) {
-				request.hashes = hashes
-				a.job.hashes.add(extent, hashes)
+				if request.hashes = hashes; extent.Length >= minCachedExtentLength {
+					a.job.hashLists.Add(listKey, hashes)
+				}
 			},
 		}
 		if a.source.kind == kindSiteCache {

@@ -31,6 +31,18 @@ const (
 	MaxRequestRanges = 512
 )
 
+const (
+	// The hash lists of recentExtentCount extents take at most 16 MiB, and cover up to 32 GiB of data.
+	recentExtentCount = 512
+	// minCachedExtentLength keeps out lists that fit in one packet.
+	minCachedExtentLength = 2 << 20
+)
+
+type hashListKey struct {
+	digest exnode.Digest
+	length int64
+}
+
 var (
 	// ErrMissing means that no replica of an extent could be read.
 	ErrMissing = errors.New("no readable replica")
@@ -135,7 +147,8 @@ type Fetcher struct {
 	config Config
 	flow   *link.Flow
 	health *link.Health
-	hashes *hashCache
+	// hashLists has verified lists. A full extent's is half as long as a block, so a small read would otherwise transfer 50% more.
+	hashLists *lru.Cache[hashListKey, exnode.BlockHashes]
 	// createdAt aligns the ticks of all jobs.
 	createdAt time.Time
 	// timeouts has the time at which a job last gave up on each depot that has not answered since.
@@ -155,10 +168,11 @@ type Fetcher struct {
 // New returns a Fetcher. It needs no closing.
 func New(config Config) *Fetcher {
 	announcements, _ := lru.New[exnode.ReadKey, *announcement](recentExtentCount) // fails only for a size below 1
+	hashLists, _ := lru.New[hashListKey, exnode.BlockHashes](recentExtentCount)
 	timeouts, _ := lru.New[exnode.Depot, time.Time](maxTimedOutDepots)
 	sectionDepots, _ := lru.New[sectionKey, exnode.DepotID](recentSectionCount)
 	return &Fetcher{
-		config: config, flow: config.Network.Receive, health: config.Network.Health, hashes: newHashCache(),
+		config: config, flow: config.Network.Receive, health: config.Network.Health, hashLists: hashLists,
 		timeouts: timeouts, announcements: announcements, sectionDepots: sectionDepots, createdAt: time.Now(),
 	}
 }

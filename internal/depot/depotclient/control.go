@@ -45,26 +45,6 @@ func decodeAllocations(depot exnode.Depot, messages []*pb.AllocationInfo, expect
 	return allocations, nil
 }
 
-// AllocateItem asks for Length bytes under Key.
-type AllocateItem struct {
-	Key    exnode.WriteKey
-	Length int64
-}
-
-// Allocate reserves space ahead of a Store. It is optional, because Store allocates too.
-func (c *Client) Allocate(ctx context.Context, depot exnode.Depot, items []AllocateItem, lease time.Duration) ([]Allocation, error) {
-	request := &pb.AllocateRequest{LeaseNanos: int64(lease)}
-	for _, item := range items {
-		request.Items = append(request.Items, &pb.AllocateRequest_Item{WriteKey: item.Key[:], Length: item.Length})
-	}
-	sentAt := time.Now()
-	response, err := callUnary[pb.AllocateResponse](ctx, c, depot, pbconnect.DepotServiceAllocateProcedure, request)
-	if err != nil {
-		return nil, err
-	}
-	return decodeAllocations(depot, response.Allocations, len(items), sentAt)
-}
-
 // RefreshResult is the answer to a Refresh.
 type RefreshResult struct {
 	// Deadline holds for every allocation that is not absent.
