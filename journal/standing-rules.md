@@ -79,16 +79,18 @@ shared twelve reserved cores of a busy machine, and the first two rows include r
 
 | Copies in flight | Link: users' loss, % | Link: copies, MB/s | Disks: users' loss, % | Disks: copies, MB/s |
 |---|---|---|---|---|
-| One, as before | 10, 8, 2, 7, 8 | 1.5, 1.5, 1.3, 1.3, 1.1 | -3, -27, -2, 1, 5 | 1.7, 1.4, 1.5, 1.0, 1.3 |
+| One, as before | 10, 8, 2, 7, 8, 11 | 1.5, 1.5, 1.3, 1.3, 1.1, 1.5 | -3, -27, -2, 1, 5 | 1.7, 1.4, 1.5, 1.0, 1.3 |
 | The usual window | 11, 16, 2, 7 | 1.8, 1.6, 0.9, 1.3 | -17, -9, 3, -3 | 1.4, 2.2, 2.4, 1.3 |
 | Also one for each four user transfers (one run, on starved cores, where the first row had 14, 1.3, 31 and 2.3) | 46 | 4.7 | 34 | 6.0 |
-| **Chosen:** of those transfers, at most one for each depot counts | 12, 20 | 1.7, 2.5 | -4, 1 | 1.4, 1.3 |
+| **Chosen:** of those transfers, at most one for each depot counts | 12, 20, 10 | 1.7, 2.5, 1.6 | -4, 1 | 1.4, 1.3 |
 
 **Wrong guess: that the special window was the limit.** Without it, the window is what the site has received in 3 s. Users slow a copy until one extent takes longer than that, so the window
 never admits a second. The share therefore counts batches. On a full link TCP divides by streams, and a download through the site cache has about one for each depot.
 
 With slow disks, no gain shows beside the download. That lasted about 12 s, and only listed copies count, of which one takes 6 s or more. Beside small reads, the copies rose from
-9.0 to 10.4 MB/s to 11.2 to 13.1 in both layouts, and the reads' median from 0.64 to 0.75 s to 0.80 to 0.91. A site of 25 depots gets seven copies at a time, which was not timed.
+between 8.7 and 10.4 MB/s to between 10.8 and 13.1 in both layouts, and the reads' median from between 0.64 and 0.75 s to between 0.72 and 0.91. A site of 25 depots gets seven copies at a time, which was not timed.
+
+The share counts only the target's users. A site whose uplink a `put` fills sent 0.3 MB/s of copies, against 1.0 before, and the `put` lost nothing, against 8% (`augment-from-link`, one run each, in which only a few extents were copied).
 
 ## Open
 
