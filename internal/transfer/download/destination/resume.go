@@ -175,7 +175,10 @@ func (p *Partial) ReuseExtent(extent exnode.Extent) bool {
 	if !p.MayReuse(extent) || !p.tree.containsExtent(p.resumed, extent) {
 		return false
 	}
-	return p.resumed == p.file || p.copyExtent(extent)
+	p.mutex.Lock()
+	isOwnFile := p.resumed == p.file // a concurrent write may be creating p.file
+	p.mutex.Unlock()
+	return isOwnFile || p.copyExtent(extent)
 }
 
 // copyExtent verifies the very bytes that it writes, because another download may still write to p.resumed.
