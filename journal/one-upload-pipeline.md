@@ -48,6 +48,43 @@ The rest is one mechanism for each promise, so a smaller package needs fewer pro
 
 All of these together are 1,600 lines, so the aim is out of reach even then.
 
+## A second reading, for a redesign
+
+`upload`, `localsource` and `session` had 11,822 lines, and had to reach about 9,100. Another reading of all of them looked for state that could be read again, proofs that are made twice, and plumbing that a library has.
+They now have 11,660. About 100 lines moved to the public option types, about 85 came with three fixes, and about 145 went, 35 of them as the headers of merged files:
+
+- Shared and other sessions wait for their updates, and fail, along one path.
+- A diversion registers its file by a commit without attributes, as a shard's piece does.
+- Seals, checks of contents and the manager's confirmations lost their wrapper types.
+- Imports, copies and batches open their sessions through one function.
+
+These were weighed from the code, and not built:
+
+| Option | Saving | Why not |
+|---|---|---|
+| A watch is a series of passes that never overlap | 300 | No scan would run during a transfer, so ages would start late. Each pass would leave the link idle for the rounds of its commits and seals |
+| The second read replaces snapshots | 100 | It proves the first bytes of a version, but not its length. Only a read that reaches the end does that for a file that is rewritten in place |
+| One check for writers before a removal, not three | 15 | Only the last, under the hidden name, is the proof. The others keep a busy file from being marked as an only copy, and from being renamed under its writer |
+| A watch reads its outputs' state from the catalog | 100 | Its idle cost would grow with its outputs. Each stage already checks again, so what it remembers only saves work |
+| Small files go through the cache and the background MD5 | 60 | Each file in flight would keep a page of 256 KiB until its commit |
+| One queue for updates, probes and the stages of a watch | 20 | They differ in pacing, cancellation and how a batch is cut, so it would be mostly hooks |
+
+What would have to go for 9,100 lines is more than every optional feature. The counts are estimates from the files that serve only that feature:
+
+| Feature | Lines |
+|---|---|
+| The seven above | 1,600 |
+| `import` | 370 |
+| Appends, and the resumption of a file | 220 |
+| `--dry-run`, batches, and the notices of other uploads | 210 |
+| **Together** | **2,400**, of the 2,560 that are needed |
+| Or instead: `--watch` with its scanner, and `--remove-source` | 1,400 and 1,100 |
+
+## A subset of an unfinished tree
+
+A watch never took an unfinished tree for a published output, so that it would publish it. It then also published what was left of a source that an earlier job had saved and removed, down to empty
+directories. The catalog's check for subsets covers only published outputs. A source with fewer entries than the unfinished tree, all of them saved, is now no new version. Parts are exempt, since each is a subset.
+
 ## Why the check before a seal grows with the output
 
 The catalog publishes with one command. Before that, the client reads the status of each file, and compares it with the staged one. Invariant 14 requires it: a write in place changes no

@@ -45,6 +45,30 @@ depots in a chain), and then cycles of about 2.3 s for each window of 32,768 fil
 On an idle 32-core machine, 72c8b9b alternated with 19b02c2: `put` took 10.0, 9.2 and 8.5 s against 11.8, 10.2 and 8.6, and `put` again 2.8, 2.8 and 2.9 s against 4.0, 3.7 and 3.6.
 The host was busy during the first two pairs. These runs do not separate the gains of the changes above.
 
+### Put in memory, beside baed4339
+
+`bench/deliver -scratch /dev/shm -workload small -size 1GiB` had become 4 to 10% slower. On twelve cores it is bound by CPU. One `perf record` of all processes for each version, in samples during the `put`:
+
+| Process | baed4339 | 3c72be76 | Cause |
+|---|---|---|---|
+| Client | 3,726 | 3,907 | No single one. A quarter is MD5 in both |
+| Depots | 7,408 | 7,980 | Garbage collection rose from 744 to 1,318. Each small fill allocated its bytes, and a depot's live heap is tiny |
+| Managers | 4,236 | 4,929 | Larger records, spread over many functions. In both, each new log of Pebble had 35 MiB zeroed by its preallocation on tmpfs, and no command was applied meanwhile |
+
+Two series of three alternating runs, on twelve cores of their own beside a load average of 60 to 160. Cells are the median (worst).
+
+| Series | Build | Seconds | CPU s/GB | Of that, depots |
+|---|---|---|---|---|
+| 1 | baed4339 | 3.38 (3.67) | 31.3 (32.3) | |
+| 1 | Before | 3.35 (3.78) | 31.8 (34.3) | 16.9 (17.9) |
+| 1 | No preallocation on tmpfs | 3.55 (3.67) | 33.6 (33.8) | 17.8 (17.9) |
+| 2 | baed4339 | 2.73 (2.87) | 27.8 (29.1) | |
+| 2 | No preallocation on tmpfs | 3.17 (3.43) | 32.5 (33.6) | 17.5 (18.0) |
+| 2 | **That, and fills recycle their memory** | 2.78 (3.03) | 27.7 (30.3) | 13.7 (14.8) |
+
+The recycling closes the gap. The preallocation was 2% of all samples, and its removal does not show above the noise: it was faster in two of three pairs.
+**Wrong guess:** that the client was the cause. A first profile on shared cores blamed the depots' writes, which were only the first touch of pages on a virtual machine.
+
 ## MD5
 
 `put` of 20,000 files of 64 KiB over loopback, two alternating runs:
