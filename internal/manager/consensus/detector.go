@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 	"time"
+
+	"github.com/suvela/depotfs/internal/manager/consensus/peerstream"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	delayDecayTicks = 600
 	// echoSlackTicks is what the intervals between envelopes add to the age of an echo on an idle network.
 	echoSlackTicks = 2*heartbeatTicks + 1
+	// minBlockedTicks exceeds the time that a stalled stream takes to be replaced on an idle network.
+	minBlockedTicks = int(2 * peerstream.IdleTimeout / tickInterval)
 )
 
 // failureDetector tells a slow peer from a failed one.
@@ -115,14 +119,11 @@ func (p *peer) hasFailed(tick int) bool {
 	return p.failedTickCount > maxStallTicks || (!p.detector.hasRecentEcho(tick) && p.failedTickCount > replacementFactor*p.detector.getTimeoutTicks())
 }
 
-// getStreamTimeoutTicks returns the silence or stall after which a stream to the peer is replaced.
-func (d *failureDetector) getStreamTimeoutTicks() int {
-	return d.getLivenessTicks() + 2*d.roundTripTicks
-}
-
 // isBlocked reports whether the peer is live but a stream to it delivers nothing, as on a path that drops large packets.
-// The limit exceeds the time that a stalled stream takes to be replaced.
-func (p *peer) isBlocked() bool { return p.stallTickCount > 2*p.detector.getStreamTimeoutTicks() }
+// The peer's heartbeats show that no burst of load is in progress, so the limit has no margin for one.
+func (p *peer) isBlocked() bool {
+	return p.stallTickCount > minBlockedTicks+4*p.detector.roundTripTicks+int(p.detector.delayTicks)
+}
 
 // tickPeers holds time against a peer only while this node hears a quorum, since the fault may otherwise be its own.
 func (l *eventLoop) tickPeers() {
@@ -137,11 +138,12 @@ func (l *eventLoop) tickPeers() {
 		if !hearsQuorum || (peer.isCaughtUp(l.tick) && peer.detector.hasRecentEcho(l.tick)) {
 			peer.failedTickCount = 0
 		}
-		peer.stallTickCount++
 		if isStalled := peer.bulk.sender.IsStalled() || peer.control.sender.IsStalled(); !isStalled || !peer.isLive(l.tick) {
 			peer.stallTickCount = 0
+		} else if l.tick-peer.detector.heardTick < electionTicks {
+			peer.stallTickCount++
 		}
-		idleTimeout := convertTicks(peer.detector.getStreamTimeoutTicks())
+		idleTimeout := convertTicks(peer.detector.getLivenessTicks() + 2*peer.detector.roundTripTicks)
 		peer.control.sender.SetIdleTimeout(idleTimeout)
 		peer.bulk.sender.SetIdleTimeout(idleTimeout)
 		peer.control.isDue = peer.control.isDue || l.tick%heartbeatTicks == 0 || l.missedTickCount > 0

@@ -73,3 +73,22 @@ func TestLeaderIsReplacedIfSomeOfItsHeartbeatStreamsStallToo(t *testing.T) {
 		require.False(t, leader.getNode().IsLeader())
 	})
 }
+
+func TestRecentLoadDoesNotProlongTheTermOfALeaderWhoseLargePacketsAreDropped(t *testing.T) {
+	runGroup(t, 5, 5, func(t *testing.T, group *testGroup) {
+		for delay := 100 * time.Millisecond; delay <= 1500*time.Millisecond; delay += 100 * time.Millisecond {
+			group.network.queueDelay.Store(int64(delay))
+			time.Sleep(2 * time.Second)
+		}
+		group.network.queueDelay.Store(0)
+		time.Sleep(4 * time.Second)
+		leader, follower := group.findLeader(), group.listFollowers()[0]
+		require.Greater(t, leader.getNode().Status().Delay, 2*time.Second)
+
+		group.network.dropsLargePackets.store(func(from, _ string) bool { return from == leader.config.Self.Address })
+		defer group.network.dropsLargePackets.store(nil)
+		startedAt := time.Now()
+		follower.commitCommand(largeCommand)
+		require.Less(t, time.Since(startedAt), 12*time.Second)
+	})
+}

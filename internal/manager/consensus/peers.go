@@ -27,7 +27,7 @@ type peer struct {
 	clock           validity.RemoteClock // with the term in which the peer leads as its ID
 	// failedTickCount is the time for which the peer has been disconnected, or behind without progress.
 	failedTickCount int
-	// stallTickCount is the time for which the peer has been live while a stream to it was stalled.
+	// stallTickCount is the time for which the peer has been heard while a stream to it was stalled.
 	stallTickCount int
 	// isInboundBlocked is the peer's isBlocked for this node, from the same envelope as status.
 	isInboundBlocked bool
