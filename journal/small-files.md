@@ -66,7 +66,7 @@ Two series of three alternating runs, on twelve cores of their own beside a load
 | 2 | No preallocation on tmpfs | 3.17 (3.43) | 32.5 (33.6) | 17.5 (18.0) |
 | 2 | **That, and fills recycle their memory** | 2.78 (3.03) | 27.7 (30.3) | 13.7 (14.8) |
 
-The recycling closes the gap. The preallocation was 2% of all samples, and its removal does not show above the noise: it was faster in two of three pairs.
+The recycling closes the gap. The preallocation was 2% of all samples, and its removal does not show above the noise: it was faster in two of three pairs. It also served only file systems in memory, so 9841c15a was reverted.
 **Wrong guess:** that the client was the cause. A first profile on shared cores blamed the depots' writes, which were only the first touch of pages on a virtual machine.
 
 ## MD5

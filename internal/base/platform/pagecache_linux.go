@@ -64,9 +64,3 @@ func StartPrefetch(file *os.File, offset, length int64) (wait func()) {
 func DropCache(file *os.File, offset, length int64) {
 	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED)
 }
-
-// IsInMemory reports whether the file with descriptor is on tmpfs.
-func IsInMemory(descriptor uintptr) bool {
-	var status unix.Statfs_t
-	return unix.Fstatfs(int(descriptor), &status) == nil && status.Type == unix.TMPFS_MAGIC
-}

@@ -32,9 +32,6 @@ func StartPrefetch(*os.File, int64, int64) (wait func()) { return func() {} }
 // DropCache is a hint that only Linux takes.
 func DropCache(*os.File, int64, int64) {}
 
-// IsInMemory reports false, except on Linux.
-func IsInMemory(uintptr) bool { return false }
-
 // ReadBootClock reports an unknown boot.
 func ReadBootClock() (BootID, time.Duration) { return BootID{}, 0 }
 

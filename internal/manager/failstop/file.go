@@ -63,11 +63,8 @@ func (f *monitoredFile) SyncTo(length int64) (bool, error) {
 	return isFullSync, f.owner.checkWriteError(err)
 }
 
-// Preallocate leaves a failure to Pebble, which tolerates it. On tmpfs it would only stall the log while a whole memtable's pages are zeroed.
+// Preallocate leaves a failure to Pebble, which tolerates it.
 func (f *monitoredFile) Preallocate(offset, length int64) error {
 	defer f.owner.pendingWrites.beginCall(f.path)()
-	if platform.IsInMemory(f.Fd()) {
-		return nil
-	}
 	return f.File.Preallocate(offset, length)
 }
