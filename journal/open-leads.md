@@ -70,18 +70,14 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, before users [waited for their turn](late-repair.md); not run again).
 - A penalized site counts as idle once a copy's bytes have arrived, so one with slow syncs got a trial copy every 250 ms (seen).
 - Behind a proxy of 700 kB/s with deep queues, `put` exited 4 in one of two runs, and `get` moved up to 3.7 times its payload (seen; the proxy was not ruled out).
-- An empty append by s3fs to an object of 5 MiB or more fails with `EINVAL` (seen four times).
-- Python's `pipe(Path, value)` raises `AttributeError`, as in fsspec, and `get(path, OpenFile)` raises `TypeError` (seen).
 - A read in a mount gave `EIO` during a replacement, under faults (seen once).
 - Adoption from draining depots left 40 extra copies of 20 extents on one depot (seen once), which may matter in a full pool.
 - A `trash restore` to another path is finished only by its own user or an admin.
 - A replaced tree of an earlier release with more than 16,384 entries is always kept as `.NAME.~VERSION~`, and not moved to the trash.
 - A tree of an earlier release with over 131,072 entries is reserved as private if it is moved or removed right after the upgrade, [before the ticks have reached its directories](reserved-paths.md#finding-every-protected-subdirectory).
-- `doctor` advised revoking a depot that was revoked already (seen once). The status of a depot does not say that it is revoked.
 - If ranks move between hosts and a killed job's parts stay on the old disks, the outputs that the next job rewrites end as `.NAME.~incomplete~` (seen). If such a part is complete and differs, `put` exits 6 (seen). No source is deleted.
 - A part that is run again after the close, with an output that stayed incomplete, exits 1 and needs another attempt ID.
 - Each attempt keeps its own copy of a leftover: seven `.NAME.~incomplete-N~` of one name after four jobs (seen).
-- A killed `get` leaves `.depotfs-*.partial-*` files in its copy of an output, after that output is replaced (seen).
 - After a SIGKILL of a watch, an immediate successor publishes nothing for up to about 10 s (seen).
 - After an upgrade with a new scratch disk, the last complete outputs of the earlier release's watch become `.NAME.~incomplete~` (seen).
 - No test makes the sync of a depot's journal slow during a confirmation: it holds a mutex, which stops the clock of `synctest`. Nor does one cover the restore of the I/O priority, which needs an old kernel.
@@ -96,12 +92,12 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A batch of repairs that loses a source lists its complete extents only after its idle timeout, of up to 2 minutes.
 - A shard that is repeated after the removal of its source exits 1 if the destination has another name than its argument (seen). A killed sharded `get` can leave a `.depotfs-*.partial-*` file.
 - Two commands that send one file, while one removes its source, leave the first copy as `.NAME.~VERSION~` (seen in 5 of 107 runs).
-- `put --atomic --remove-source DIR` that stops while it unlinks leaves `.depotfs-deleting-*-DIR`, which no later `put` removes. So does an output with a read-only subdirectory. Its files are saved (both seen).
 - One follower exited 7 although a quorum was alive, with one manager's site at 2% of its rate and a load average of 400 (seen once). Healthy managers may refer clients to one that reaches more sites, and a congested site's manager always reaches its own.
-- A repeated `put` had not ended after 330 s with all replicas of an extent corrupt and one on a disk at 0.5% (seen). Its replacement of slow replicas is tried once, and may choose another slow depot.
-- If the re-reads of all survivors stall once, a removal then waits for a paused depot, although it has a substitute (a test timed out once on starved cores).
+- The copy that stands in for a slow replica during a repeated `put` may go to another slow depot.
+- If an earlier release's watch removed some files of an output and had not saved the others, a new watch publishes the rest, and keeps the old tree as `.NAME.~VERSION~`.
 - `tasks cancel` leaves the added replica on a file that was overwritten meanwhile. Lowering k below the count of readers' pins leaves a replica that the owner pays for after those end. `trim` removes both (seen).
-- `verify` exits 1 while a raise of k is being copied. `status` sums the bytes of tasks that overlap. `user add-device` accepts a site that does not exist (all seen).
+- `status` sums the bytes of tasks that overlap, beyond 8,192 unsettled extents. `user add-device` accepts a site that does not exist (seen).
+- Admission counts the trash as free, but no replica above k purges it. So an `augment` or a rule for a full site may wait until that trash expires.
 
 ## Slower than it could be
 
@@ -111,8 +107,6 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | Short uploads leave out a site with a low first rate (seen in 5 of 17 runs of `bench/repair`, and in 1 of 9 with baed4339). Its repair then missed a short W twice | Only an upload with 8 s left [probes](extents-in-order.md), and an idle site reports its rate for an hour |
 | With round trips of 250 ms and followers, some pulls take 20 to 29 s on idle links | The cause was not found |
 | Forty sites under `bench/hosts peak` reach 26% of their bound | Not examined |
-| Small files in memory are saved 4 to 10%, and downloaded up to 17%, more slowly than with baed4339 | The profile has no single cause |
-| A site with more than one user transfer for each four depots gets the copies of rules and augments one at a time | [Standing rules](standing-rules.md) |
 | Tasks raise the 99th percentile of another user's `stat` 2 to 6 times on a quiet cluster | [Not traced](pacing-background-commands.md) |
 | An augment waits for the extents that other users have in flight to its site | [12 s more](tasks.md) at 2 MB/s |
 | The first `put` under a rule for a slow site that has no measured rate took 7.9 s instead of 0.6 (seen) | Later ones took at most 0.3 s longer |
@@ -121,5 +115,6 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | A follower beside slow depots with idle disks may never try a direct read | It needs unstarted bytes for that |
 | Local reads raise the goodput from which a reader's window follows | A slow link can then have most of a run in flight, and the progress line stands still (seen) |
 | Small files reach about half of a hard disk, and depots that share a disk each schedule only their part | No real hard disk [was measured](disk-queue.md). One with a write cache may count as fast until that is full |
+| `put --shard` of one file reaches 6.1 times one host on eight | Uneven shares [do not explain it](shards.md) |
 | A repair's scans pass over the extents that it has repaired | [Small replicas](repair-of-small-files.md) |
 | A gateway cannot store the MD5 of an object that its user may not write | Each such gateway reads the object again |
