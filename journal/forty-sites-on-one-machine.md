@@ -40,7 +40,7 @@ These were measured only together with the limit on streams.
 | `deliver` at `-scale` 0.4, 0.4, 0.6 and 1, the same | | 70, 66, 67, 64 | 66, 68, 65, 59 |
 
 **A site that its readers make seem slow.** A site's rate counts only fills. At peak, sites of 9.6 MB/s showed 0.6 and 1.2 beside their readers, so they counted as slow sites with readers and got nothing.
-While the fast sites have no uplink to spare, that rule now begins at an eighth of the best rate. It is in the second figure of `peak`, and gained nothing measurable there, although no site stayed idle.
+While the fast sites have no uplink to spare, that rule now begins at an eighth of the best rate. It is in the second figure of `peak`, and gained nothing measurable there.
 Counting the readers' bytes in the rate was not built: in a delivery, the followers' sites would then outweigh the others.
 
 ## The slow pulls

@@ -15,9 +15,9 @@ Each heuristic was disabled in `go test ./internal/transfer/upload/replicate -ru
 
 | Without | Result |
 |---|---|
-| The replacement of stragglers | The pools with a slow site or slow depots did not end within 200 s |
+| The replacement of stragglers | The pools with a slow site or slow depots did not end within 200 s of real time on busy cores, in which all pools end otherwise |
 | Probation of slow sites | With a slow and a lost site, 50 and 80 instead of 64 and 89 |
-| The limit on concurrent pushes | Most pools did not end within 90 s of real time, against about 60 s for all. It was stopped |
+| The limit on concurrent pushes | Not decided: the simulation became much slower, and was stopped |
 | The window for disks that are behind | No change beyond the noise, except 79 instead of 83 with unequal depots. It stays as the only bound on the bytes that wait in page caches, which the simulation lacks |
 
 `slotqueue` is not `fairqueue`: it admits a fraction of a request by pausing after each, and takes a slot back after a time. `diskqueue` already uses `fairqueue`. The losing design of [spreading](spreading.md) was already gone.
