@@ -17,27 +17,29 @@ Each figure is one run, in percent of the bound. Runs of one build differ by up 
 ## The regression
 
 A pull ran four streams, and eight after a second. On a full link that is a positive feedback: slow pulls add streams, which makes all of them slower. A request of 256 KiB took 4.1 s at the median, with a silence of 1.6 s,
-and a tenth of all bytes were duplicates. A pull now gets more than two streams only while each keeps 20 KiB in flight. The same requests then took 1.7 s, and duplicates fell to 4%.
+and a tenth of all bytes were duplicates. A pull now gets more than two streams only while each keeps 8 KiB in flight. The same requests then took 2.6 s, and duplicates fell to 7%.
+
+**The first limit, 20 KiB, was too strict.** It gave 1.7 s and 4%, but TCP divides a full link by streams, so pulls lost it to followers. `deliver -scale 0.6 -duration 40s` reached 62% with it, 70% without a limit and 73% with 8 KiB.
 
 Since the redesign all depots of a site are busy, not one, so what each does in the background counts three to fifteen times.
 
 | Change | Why |
 |---|---|
 | Listeners use `TCP_DEFER_ACCEPT` | A probe is a handshake without bytes. It woke its target for an accept, a goroutine and a failed TLS read |
-| A flow of few streams sends 3 probes in an interval, not 8. The queue locator stops once the result is certain | New connections fell from about 1,000 to 700 a second |
+| A flow of few streams sends 3 probes in an interval, not 8. The queue locator stops once the result is certain | New connections fell from about 1,000 to 770 a second |
 | The ticks of a process's requests are aligned | Each fill and each pull had its own timer |
 | A progress report no longer reads the host's name and clocks | |
 
 These were measured only together with the limit on streams.
 
-| Scenario | baed4339 | 3c72be76 | Now |
-|---|---|---|---|
-| `writers -scale 0.5 -duration 20s`, alone on 32 cores | 56 | 49 | 57 |
-| `broadcast -duration 30s`, the same | 63 | | 69 |
-| Half, `writers -duration 20s` | 57 | 48 | 66, 55 |
-| Half, `peak -duration 10s` | 57, 63 | 55 | 58, 57 |
-| `deliver -seed 7 -scale 0.5 -duration 25s`, twelve cores | | 42 | 48 |
-| `deliver` at `-scale` 0.4, 0.4, 0.6 and 1, the same | | 70, 66, 67, 64 | 66, 68, 65, 59 |
+| Scenario | baed4339 | 3c72be76 | With 20 KiB | With 8 KiB |
+|---|---|---|---|---|
+| `writers -scale 0.5 -duration 20s`, alone on 32 cores | 56 | 49 | 57 | |
+| `broadcast -duration 30s`, the same | 63 | | 69 | |
+| Half, `writers -duration 20s` | 57 | 48 | 66, 55 | 59 |
+| Half, `peak -duration 10s` | 57, 63 | 55 | 58, 57 | |
+| `deliver -seed 7 -scale 0.5 -duration 25s`, twelve cores | | 42 | 48 | |
+| `deliver` at `-scale` 0.4, 0.4, 0.6 and 1, the same | | 70, 66, 67, 64 | 66, 68, 65, 59 | |
 
 **A site that its readers make seem slow.** A site's rate counts only fills. At peak, sites of 9.6 MB/s showed 0.6 and 1.2 beside their readers, so they counted as slow sites with readers and got nothing.
 While the fast sites have no uplink to spare, that rule now begins at an eighth of the best rate. It is in the second figure of `peak`, and gained nothing measurable there.

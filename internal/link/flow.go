@@ -124,7 +124,7 @@ func (f *Flow) HasClearPaths() bool {
 func (f *Flow) HasRoomOnFullPaths() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return !f.isMeasured(f.all) || float64(len(f.streams)) < f.limit.countStreams(f.all.getGoodput(), minQueuedWindow)
+	return !f.isMeasured(f.all) || float64(len(f.streams)) < f.limit.countStreams(f.all.getGoodput(), minClearWindow)
 }
 
 // ChooseUnit returns the size of the next request, a power of two, when unstartedBytes should be spread over all streams.
