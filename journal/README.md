@@ -31,6 +31,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | Key entries by their parent, and migrate in place | [namespace](namespace.md), [catalog migration](catalog-migration.md) |
 | List an allocation only once | [catalog registration](catalog-registration.md), [orphans](orphans.md) |
 | Keep the cost of a command independent of the catalog and of other uploads | [catalog speed](catalog-speed.md), [catalog at scale](catalog-at-scale.md), [ranks](ranks.md), [churn](churn.md) |
+| Split the catalog into layers, by what each protects | [catalog packages](catalog-packages.md) |
 | Check permissions by one rule, and reserve protected paths | [permissions](permissions.md), [reserved paths](reserved-paths.md) |
 | Record provenance and restores, instead of inferring them | [provenance](provenance.md), [restore records](restore-records.md) |
 
@@ -42,7 +43,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | Learn new leases from the log | [leases in the log](leases-in-the-log.md), [leases from the log](leases-from-the-log.md) |
 | Admit only what can be repaired, and purge only what is needed | [admission](admission.md), [purge accounting](purge-accounting.md) |
 | Place freely, at distinct sites | [placement](placement.md), [background moves](background-moves.md) |
-| Reconcile every extent toward its policy | [reconciler](reconciler.md), [repair of small files](repair-of-small-files.md) |
+| Reconcile every extent toward its policy | [reconciler](reconciler.md), [repair of small files](repair-of-small-files.md), [reconcile packages](reconcile-packages.md) |
 | Pace repair by its deadline, hedge slow copies, and let users give way | [repair pacing](repair-pacing.md), [hedged repair](hedged-repair.md), [late repair](late-repair.md) |
 | Repair through all hosts and uplinks | [repair on many hosts](repair-on-many-hosts.md), [repair balance](repair-balance.md) |
 | Run rules, ageing and augments as paced tasks | [standing rules](standing-rules.md), [tasks](tasks.md), [ageing](ageing.md), [pacing background commands](pacing-background-commands.md) |
@@ -52,8 +53,8 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | Decision | Entries |
 |---|---|
 | Send each byte once, and let other sites pull it | [replication topology](replication-topology.md), [late binding](late-binding.md), [write path trials](write-path-trials.md), [extents in order](extents-in-order.md), [many sites](many-sites.md) |
-| Spread an upload over a site's hosts | [spreading](spreading.md) |
-| Size streams from the measured queue | [link layer](link-layer.md), [upload streams](upload-streams.md), [stream limit](stream-limit.md), [many clients](many-clients.md) |
+| Spread an upload over a site's hosts | [spreading](spreading.md), [forgetting a brief rate](forgetting-a-brief-rate.md) |
+| Size streams from the measured queue | [link layer](link-layer.md), [upload streams](upload-streams.md), [stream limit](stream-limit.md), [many clients](many-clients.md), [forty sites on one machine](forty-sites-on-one-machine.md) |
 | Publish outputs on a declared signal | [staged outputs](staged-outputs.md), [declared outputs in the client](declared-outputs-in-the-client.md), [short outputs](short-outputs.md) |
 | Abandoned: infer outputs from names, inodes and times | [watch](watch.md), [finished outputs](finished-outputs.md), [output versions](output-versions.md) |
 | Read the source once, and wait for no MD5 | [source reads](source-reads.md), [md5 on demand](md5-on-demand.md), [whole file checksums](whole-file-checksums.md) |
@@ -70,8 +71,8 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | Use one engine for all reads | [read path](read-path.md), [download scheduling](download-scheduling.md), [reading from many hosts](reading-from-many-hosts.md), [starved cores](starved-cores.md) |
 | Let followers read ahead of the commit | [following a delivery](following-a-delivery.md) |
 | Share a load through the site's depots | [site cache](site-cache.md) |
-| Name a file only once it is verified and synced | [download writes](download-writes.md), [download destinations](download-destinations.md) |
-| Follow a change feed, and record what was delivered | [change feed](change-feed.md), [delivery records](delivery-records.md) |
+| Name a file only once it is verified and synced | [download writes](download-writes.md), [download destinations](download-destinations.md), [cost per file](download-cost-per-file.md) |
+| Follow a change feed, and record what was delivered | [change feed](change-feed.md), [delivery records](delivery-records.md), [labels of copies](labels-of-copies.md) |
 
 ## Front ends and operation
 
@@ -94,5 +95,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | What did each version reach? | [first release figures](first-release-figures.md), [second release figures](second-release-figures.md), [forty machines](forty-machines.md), [figures before the redesign](figures-before-the-redesign.md), [figures after the redesign](figures-after-the-redesign.md) |
 | How are sites emulated? | [local cluster](local-cluster.md), [many host benchmark](many-host-benchmark.md) |
 | Do the promises hold? | [fault run](fault-run.md), [promise check](promise-check.md), [check of rules and tasks](check-of-rules-and-tasks.md), [check of accounts and rates](check-of-accounts-and-rates.md) |
+| Why is the source not smaller? | [code size](code-size.md), [data path](size-of-the-data-path.md), [downloads](size-of-the-download-code.md), [front ends](size-of-the-front-ends.md) |
+| Do upgrades keep everything? | [upgrades](upgrades.md) |
 | Why did tests fail, or take long? | [intermittent tests](intermittent-tests.md), [test suite time](test-suite-time.md) |
 | What is open? | [open leads](open-leads.md), [suspected bugs](suspected-bugs.md), [exceptions](exceptions.md) |

@@ -95,8 +95,9 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - One follower exited 7 although a quorum was alive, with one manager's site at 2% of its rate and a load average of 400 (seen once). Healthy managers may refer clients to one that reaches more sites, and a congested site's manager always reaches its own.
 - The copy that stands in for a slow replica during a repeated `put` may go to another slow depot.
 - If an earlier release's watch removed some files of an output and had not saved the others, a new watch publishes the rest, and keeps the old tree as `.NAME.~VERSION~`.
-- `tasks cancel` leaves the added replica on a file that was overwritten meanwhile. Lowering k below the count of readers' pins leaves a replica that the owner pays for after those end. `trim` removes both (seen).
-- `status` sums the bytes of tasks that overlap, beyond 8,192 unsettled extents. `user add-device` accepts a site that does not exist (seen).
+- `tasks cancel` leaves the added replica on the successor of an overwritten file that was purged, has grown or has moved. It may take back one that the same user has added to a new file at that path, though never below k.
+- Lowering k below the count of readers' pins leaves a replica that the owner pays for after those end. `trim` removes it (seen).
+- `status` sums the bytes of tasks that overlap, beyond 8,192 unsettled extents.
 - Admission counts the trash as free, but no replica above k purges it. So an `augment` or a rule for a full site may wait until that trash expires.
 
 ## Slower than it could be
@@ -104,9 +105,6 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | Lead | What is known |
 |---|---|
 | On 200 depots, a `put` ends 6 to 10 s after its last 1%, once 43 s after two sites were lost. A cold pool costs 7 s, and the farthest sites get half their share | [The table](delivery-timeline-followers.md) |
-| Short uploads leave out a site with a low first rate (seen in 5 of 17 runs of `bench/repair`, and in 1 of 9 with baed4339). Its repair then missed a short W twice | Only an upload with 8 s left [probes](extents-in-order.md), and an idle site reports its rate for an hour |
-| With round trips of 250 ms and followers, some pulls take 20 to 29 s on idle links | The cause was not found |
-| Forty sites under `bench/hosts peak` reach 26% of their bound | Not examined |
 | Tasks raise the 99th percentile of another user's `stat` 2 to 6 times on a quiet cluster | [Not traced](pacing-background-commands.md) |
 | An augment waits for the extents that other users have in flight to its site | [12 s more](tasks.md) at 2 MB/s |
 | The first `put` under a rule for a slow site that has no measured rate took 7.9 s instead of 0.6 (seen) | Later ones took at most 0.3 s longer |
@@ -116,5 +114,8 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | Local reads raise the goodput from which a reader's window follows | A slow link can then have most of a run in flight, and the progress line stands still (seen) |
 | Small files reach about half of a hard disk, and depots that share a disk each schedule only their part | No real hard disk [was measured](disk-queue.md). One with a write cache may count as fast until that is full |
 | `put --shard` of one file reaches 6.1 times one host on eight | Uneven shares [do not explain it](shards.md) |
+| A site that has received only from slow writers for a minute keeps that rate for an hour | Only a long upload [probes it](forgetting-a-brief-rate.md) |
+| A depot with a weak link at a followers' site takes 20 s and more for some pulls | [Unequal depots](forty-sites-on-one-machine.md#the-slow-pulls) |
+| The state machine applies small files 10 to 18% more slowly than that of baed4339 (shared cores) | The profile has no single cause. The managers as a whole save over twice as many |
 | A repair's scans pass over the extents that it has repaired | [Small replicas](repair-of-small-files.md) |
 | A gateway cannot store the MD5 of an object that its user may not write | Each such gateway reads the object again |
