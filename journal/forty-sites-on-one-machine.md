@@ -37,8 +37,8 @@ These were measured only together with the limit on streams.
 | `writers -scale 0.5 -duration 20s`, alone on 32 cores | 56 | 49 | 57 | |
 | `broadcast -duration 30s`, the same | 63 | | 69 | |
 | Half, `writers -duration 20s` | 57 | 48 | 66, 55 | 59 |
-| Half, `peak -duration 10s` | 57, 63 | 55 | 58, 57 | |
-| `deliver -seed 7 -scale 0.5 -duration 25s`, twelve cores | | 42 | 48 | |
+| Half, `peak -duration 10s` | 57, 63 | 55 | 58, 57 | 58 |
+| `deliver -seed 7 -scale 0.5 -duration 25s`, twelve cores | | 42 | 48 | 49 |
 | `deliver` at `-scale` 0.4, 0.4, 0.6 and 1, the same | | 70, 66, 67, 64 | 66, 68, 65, 59 | |
 
 **A site that its readers make seem slow.** A site's rate counts only fills. At peak, sites of 9.6 MB/s showed 0.6 and 1.2 beside their readers, so they counted as slow sites with readers and got nothing.
