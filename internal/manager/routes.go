@@ -53,6 +53,16 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	}
 	fileService := &fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Activity: m.activity, Stopping: stopping}
 	mountForUsers(pbconnect.NewFileServiceHandler(fileService, batched))
+	for removedProcedure, use := range map[string]string{
+		pbconnect.FileServiceName + "/ListChanges":             "get --follow",
+		pbconnect.MaintenanceServiceName + "/ChangePolicy":     "augment and trim",
+		pbconnect.MaintenanceServiceName + "/GetDrainProgress": "waiting for a drain",
+	} {
+		mux.HandleFunc("/"+removedProcedure, func(writer http.ResponseWriter, request *http.Request) {
+			err := fmt.Errorf("this client is too old for %s; upgrade it to the managers' release", use)
+			transport.WriteError(writer, request, connect.NewError(connect.CodeUnimplemented, err))
+		})
+	}
 	mountForUsers(pbconnect.NewUploadServiceHandler(m.uploads, batched))
 	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
 	mountForUsers(pbconnect.NewRuleServiceHandler(m.maintenance, small))

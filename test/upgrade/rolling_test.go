@@ -77,6 +77,7 @@ func TestUpgradeUnderLoadLosesNothing(t *testing.T) {
 
 	c.upgradeNodes(c.Managers()...)
 	require.NoError(t, c.WaitUntilReady(t.Context()))
+	require.Contains(t, c.newReleaseCommand("augment", "/release-a-0").Run().RequireExitCode(1).Stderr, "upgrade it")
 	l.startClient("present-a", c.Command)
 	l.startClient("present-b", c.Command)
 	depots := c.Depots()
