@@ -17,7 +17,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 
 | Decision | Entries |
 |---|---|
-| Run one Raft group, with timeouts that follow the load | [raft library](raft-library.md), [elections](elections.md), [managers under load](managers-under-load.md), [overload](overload.md) |
+| Run one Raft group, with timeouts that follow the load | [raft library](raft-library.md), [elections](elections.md), [managers under load](managers-under-load.md), [overload](overload.md), [stalled streams](stalled-streams.md) |
 | Trust no disk after a restart | [manager restart](manager-restart.md), [catalog digest](catalog-digest.md), [manager full disk](manager-full-disk.md) |
 | Shrink the group, and move the leader to where it reaches the depots | [group shrinking](group-shrinking.md), [leader reachability](leader-reachability.md) |
 | Give each command a validity period | [command validity](command-validity.md) |
@@ -95,7 +95,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | What did each version reach? | [first release figures](first-release-figures.md), [second release figures](second-release-figures.md), [forty machines](forty-machines.md), [figures before the redesign](figures-before-the-redesign.md), [figures after the redesign](figures-after-the-redesign.md) |
 | How are sites emulated? | [local cluster](local-cluster.md), [many host benchmark](many-host-benchmark.md) |
 | Do the promises hold? | [fault run](fault-run.md), [promise check](promise-check.md), [check of rules and tasks](check-of-rules-and-tasks.md), [check of accounts and rates](check-of-accounts-and-rates.md) |
-| Why is the source not smaller? | [code size](code-size.md), [data path](size-of-the-data-path.md), [downloads](size-of-the-download-code.md), [front ends](size-of-the-front-ends.md) |
+| Why is the source not smaller? | [code size](code-size.md), [data path](size-of-the-data-path.md), [downloads](size-of-the-download-code.md), [front ends](size-of-the-front-ends.md), [managers](size-of-managers-and-nodes.md) |
 | Do upgrades keep everything? | [upgrades](upgrades.md) |
 | Why did tests fail, or take long? | [intermittent tests](intermittent-tests.md), [test suite time](test-suite-time.md) |
 | What is open? | [open leads](open-leads.md), [suspected bugs](suspected-bugs.md), [exceptions](exceptions.md) |

@@ -14,12 +14,12 @@ Seven models each read one area, with the aim of removing 19% of it. They were t
 | Catalog | 22,690 | 23,567 | The [split](catalog-packages.md) added 1,064 lines of headers and aliases |
 | Client, command line and front ends | 23,123 | 22,643 | [Front ends](size-of-the-front-ends.md) |
 | Depots, links and placement | 21,186 | 20,807 | [Data path](size-of-the-data-path.md) |
-| Consensus, nodes and RPC | 16,694 | 16,353 | |
+| Consensus, nodes and RPC | 16,694 | 16,353 | [Managers](size-of-managers-and-nodes.md) |
 | Downloads | 14,857 | 14,602 | [Downloads](size-of-the-download-code.md) |
 | Repair, renewal and tasks | 14,013 | 13,838 | [Reconcile](reconcile-packages.md) |
 | Uploads, without `replicate` | 12,812 | 12,635 | [Uploads](one-upload-pipeline.md) |
 
-The counts include each area's fixes. About 500 of the removed lines are only the headers of small files that were joined. **The goal is missed by about 22,000 lines.**
+The counts include each area's fixes. About 700 of the removed lines are only the headers of small files that were joined. **The goal is missed by about 22,000 lines.**
 
 **The wrong guess** was that the growth of baed4339 came mostly from inferred intent, so that deleting it would pay for the new features. The guessing did go, but its replacement is no smaller:
 staging, parts, shards and runs live in both the catalog and the client. Most judgements that a mechanism must stay come from reading; only the data path's were tested by ablation.

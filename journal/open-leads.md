@@ -60,11 +60,8 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - After a restore to a lower epoch, which needs `--force` without most depot sites, depots refuse frees for L after each of their starts, until `manager recover --force`.
 - Virtual machines at one site that were cloned while running, and have never set their clocks, count as one disk.
 - `augment` exited 5 for an intact file just after a partition ended (seen once, and not in 100 later calls).
-- With large packets dropped at the leader's site, its replacement took 33 s instead of 10, so 4,462 extents of another lost site were below k after a W of 20 s (`go run ./test/fault -seed 36003 -many-hosts -partial-failures`,
-  on a busy machine). The followers lost and found that leader every few seconds. The limit for a blocked stream grows with the measured delay, and its count restarts without a recent echo, so stalls of the heartbeats' own connection are the suspect.
-  An earlier run left 65 extents below k after such faults.
-- **That seed has failed in all four of its runs.** In the other three, the manager whose large packets had been dropped had not caught up 20 s after the fault, while the other five served. On a busy machine it had the whole log,
-  and was applying it with a third of a core or less. On an idle one its log lacked 22,500 of 143,000 entries, and it was receiving them with its cores idle. The cause of that rate was not found. No other check had a violation, but the final ones did not run.
+- While one site drops large packets, leadership moves every 10 to 18 s, which [cancels copies](stalled-streams.md) (seen).
+- A stream between managers that delivers under 32 KiB in 6 s, with no measured delay, is replaced repeatedly.
 - A manager with an older Raft log whose uncommitted tail covers the catalog's applied index may never catch up.
 - One silent depot delays relayed heartbeats for its own site, and a leader with slow syncs that is elected again stays for W.
 - Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, before users [waited for their turn](late-repair.md); not run again).
@@ -92,7 +89,6 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A batch of repairs that loses a source lists its complete extents only after its idle timeout, of up to 2 minutes.
 - A shard that is repeated after the removal of its source exits 1 if the destination has another name than its argument (seen). A killed sharded `get` can leave a `.depotfs-*.partial-*` file.
 - Two commands that send one file, while one removes its source, leave the first copy as `.NAME.~VERSION~` (seen in 5 of 107 runs).
-- One follower exited 7 although a quorum was alive, with one manager's site at 2% of its rate and a load average of 400 (seen once). Healthy managers may refer clients to one that reaches more sites, and a congested site's manager always reaches its own.
 - The copy that stands in for a slow replica during a repeated `put` may go to another slow depot.
 - If an earlier release's watch removed some files of an output and had not saved the others, a new watch publishes the rest, and keeps the old tree as `.NAME.~VERSION~`.
 - `tasks cancel` leaves the added replica on the successor of an overwritten file that was purged, has grown or has moved. It may take back one that the same user has added to a new file at that path, though never below k.
