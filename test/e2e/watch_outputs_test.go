@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -25,6 +27,7 @@ func TestOutputs(t *testing.T) {
 		"subset is never published":                testSubsetIsNeverPublished,
 		"next job completes only its own outputs":  testNextJobCompletesOnlyItsOwnOutputs,
 		"failed job publishes its last good group": testFailedJobPublishesItsLastGoodGroup,
+		"job fails while its watch is paused":      testJobFailsWhileItsWatchIsPaused,
 		"restarted watch sends nothing again":      testRestartedWatchSendsNothingAgain,
 		"identical rewrite is no new version":      testIdenticalRewriteIsNoNewVersion,
 		"success during a slow deletion":           testSuccessDuringASlowDeletion,
@@ -42,6 +45,9 @@ func TestOutputs(t *testing.T) {
 		"two watches contest a run":                testTwoWatchesContestARun,
 		"parts that differ fail":                   testPartsThatDifferFail,
 		"part passes an output that it lacks":      testPartPassesAnOutputThatItLacks,
+		"late part of a failed job":                testLatePartOfAFailedJob,
+		"failed part keeps its published leftover": testFailedPartKeepsItsPublishedLeftover,
+		"late part after a killed one":             testLatePartAfterAKilledOne,
 		"leftover parts mix with nothing":          testLeftoverPartsMixWithNothing,
 		"chmod before the first scan":              testChmodBeforeTheFirstScan,
 		"interrupted removal of a part":            testInterruptedRemovalOfAPart,
@@ -148,6 +154,19 @@ func testFailedJobPublishesItsLastGoodGroup(t *testing.T, user harness.User) {
 	run.crashJob(watch)
 	run.requireExitCodes(map[string]int{"rank0.1": 0, "rank1.1": 0, "rank0.2": 3, "": 6})
 	run.requireLocalNames("rank0.1", "rank1.1", "rank0.2")
+}
+
+func testJobFailsWhileItsWatchIsPaused(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/paused-watch")
+	watch := run.startWatch("--output", "next:chk_#", "--min-age", "1s")
+	run.waitForScan()
+	require.NoError(t, watch.Process.Signal(syscall.SIGSTOP))
+	run.writeVersion(".", "chk_1 chk_2", "state")
+	run.writeStatus("137")
+	time.Sleep(3 * time.Second) // longer than the wait for the minimum age
+	require.NoError(t, watch.Process.Signal(syscall.SIGCONT))
+	watch.Wait().RequireExitCode(1)
+	run.requireExitCodes(map[string]int{"chk_1": 0, "chk_2": 3})
 }
 
 func testRestartedWatchSendsNothingAgain(t *testing.T, user harness.User) {
@@ -425,6 +444,54 @@ func testPartPassesAnOutputThatItLacks(t *testing.T, user harness.User) {
 	first.requireWhole("chk1", checkpoint)
 	first.runGet("").RequireExitCode(0)
 	first.requireLocalNames()
+}
+
+// The first part has exited before the second stages anything. By name, the counter 10 sorts before 9.
+func testLatePartOfAFailedJob(t *testing.T, user harness.User) {
+	first, late := newWatchedRun(t, user, "/late-part"), newWatchedRun(t, user, "/late-part")
+	flags := []string{"--output", "next:chk_#.*", "--output", "rename:plt*"}
+	watch := first.startPart("0/2", flags...)
+	first.waitForScan()
+	first.writeVersion(".", "chk_9.rank0 chk_10.rank0 chk_11.rank0 plt9.temp/rank0 plt10/rank0", "state")
+	late.writeVersion(".", "chk_9.rank1 chk_10.rank1 chk_11.rank1 chk_12.rank1 plt8/rank1 plt9/rank1 plt10/rank1 plt11/rank1", "state")
+	first.crashJob(watch)
+	late.crashJob(late.startPart("1/2", flags...))
+	late.requireExitCodes(map[string]int{"": 6, "chk_9.rank0": 0, "chk_9.rank1": 0, "chk_10.rank0": 0, "chk_10.rank1": 0,
+		"chk_11.rank0": 3, "chk_11.rank1": 3, "chk_12.rank1": 3, "plt8": 0, "plt9": 3, "plt10/rank0": 0, "plt10/rank1": 0, "plt11": 3})
+}
+
+func testLatePartAfterAKilledOne(t *testing.T, user harness.User) {
+	killed, late := newWatchedRun(t, user, "/killed-part"), newWatchedRun(t, user, "/killed-part")
+	flags := []string{"--output", "rename:plt#"}
+	killedWatch, lateWatch := killed.startPart("0/2", flags...), late.startPart("1/2", flags...)
+	killed.waitForScan()
+	killed.renameIntoPlace("plt2", "rank0", "state")
+	late.renameIntoPlace("plt2", "rank1", "state")
+	late.waitUntilPublished("plt2", map[string]string{"rank0": "state", "rank1": "state"})
+	killCommand(t, killedWatch)
+	expected := late.renameIntoPlace("plt1", "rank1", "state")
+	late.crashJob(lateWatch)
+	isPublished := late.runGet("plt1").ExitCode == 0
+
+	killed.crashJob(killed.startPart("0/2", flags...))
+	late.requireWhole("plt1", expected)
+	knownbug.ExpectFailure(t, isPublished, "a killed part blocks the outputs that it has passed, until its watch is run again")
+}
+
+// The first part does not stage plt1 again, but does not lack it either.
+func testFailedPartKeepsItsPublishedLeftover(t *testing.T, user harness.User) {
+	first, late := newWatchedRun(t, user, "/published-leftover"), newWatchedRun(t, user, "/published-leftover")
+	flags := []string{"--output", "rename:plt#"}
+	published := first.writeVersion("plt1", "rank0", "first job")
+	runPut(user, append([]string{first.source, first.remotePath}, flags...)...)
+	watch := first.startPart("0/2", flags...)
+	first.waitForScan()
+	first.renameIntoPlace("plt3", "rank0", "second job")
+	first.crashJob(watch)
+	late.writeVersion(".", "plt1/rank1 plt2/rank1", "second job")
+	late.crashJob(late.startPart("1/2", flags...))
+	late.requireWhole("plt1", published)
+	late.requireWhole("plt2", map[string]string{"rank1": "second job"})
 }
 
 // The first job leaves a part of each output on the first disk, and some on the second.

@@ -3606,6 +3606,7 @@ type TombstoneRecord struct {
 	QueueOwner      string                 `protobuf:"bytes,4,opt,name=queue_owner,json=queueOwner,proto3" json:"queue_owner,omitempty"`                   // whose queue sequence belongs to; empty for the shared one
 	OwnLinkRevision uint64                 `protobuf:"varint,5,opt,name=own_link_revision,json=ownLinkRevision,proto3" json:"own_link_revision,omitempty"` // from format 4 on: when the directory had got its name in its parent
 	ChargedUser     string                 `protobuf:"bytes,170,opt,name=charged_user,json=chargedUser,proto3" json:"charged_user,omitempty"`              // of a reservation that a move has made; empty for the directory's owner
+	PartFailure     *PartFailure           `protobuf:"bytes,400,opt,name=part_failure,json=partFailure,proto3" json:"part_failure,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3680,6 +3681,13 @@ func (x *TombstoneRecord) GetChargedUser() string {
 		return x.ChargedUser
 	}
 	return ""
+}
+
+func (x *TombstoneRecord) GetPartFailure() *PartFailure {
+	if x != nil {
+		return x.PartFailure
+	}
+	return nil
 }
 
 // Ancestor is a directory above a path.
@@ -5264,7 +5272,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x12records_provenance\x18\xac\x01 \x01(\bR\x11recordsProvenance\"W\n" +
 	"\bFileMark\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12.\n" +
-	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xfa\x01\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xb7\x02\n" +
 	"\x0fTombstoneRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.depotfs.v1.EntryRecordR\x05entry\x12+\n" +
@@ -5272,7 +5280,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\vqueue_owner\x18\x04 \x01(\tR\n" +
 	"queueOwner\x12*\n" +
 	"\x11own_link_revision\x18\x05 \x01(\x04R\x0fownLinkRevision\x12\"\n" +
-	"\fcharged_user\x18\xaa\x01 \x01(\tR\vchargedUser\"m\n" +
+	"\fcharged_user\x18\xaa\x01 \x01(\tR\vchargedUser\x12;\n" +
+	"\fpart_failure\x18\x90\x03 \x01(\v2\x17.depotfs.v1.PartFailureR\vpartFailure\"m\n" +
 	"\bAncestor\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
@@ -5468,15 +5477,16 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Depot)(nil),                             // 110: depotfs.v1.Depot
 	(*Attributes)(nil),                        // 111: depotfs.v1.Attributes
 	(*OutputRecord)(nil),                      // 112: depotfs.v1.OutputRecord
-	(*Policy)(nil),                            // 113: depotfs.v1.Policy
-	(*Checksums)(nil),                         // 114: depotfs.v1.Checksums
-	(*Piece)(nil),                             // 115: depotfs.v1.Piece
-	(*RulePin)(nil),                           // 116: depotfs.v1.RulePin
-	(UploadKind)(0),                           // 117: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                    // 118: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                         // 119: depotfs.v1.UploadRun
-	(*Shard)(nil),                             // 120: depotfs.v1.Shard
-	(*TreeRestore)(nil),                       // 121: depotfs.v1.TreeRestore
+	(*PartFailure)(nil),                       // 113: depotfs.v1.PartFailure
+	(*Policy)(nil),                            // 114: depotfs.v1.Policy
+	(*Checksums)(nil),                         // 115: depotfs.v1.Checksums
+	(*Piece)(nil),                             // 116: depotfs.v1.Piece
+	(*RulePin)(nil),                           // 117: depotfs.v1.RulePin
+	(UploadKind)(0),                           // 118: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                    // 119: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                         // 120: depotfs.v1.UploadRun
+	(*Shard)(nil),                             // 121: depotfs.v1.Shard
+	(*TreeRestore)(nil),                       // 122: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -5589,26 +5599,27 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	29,  // 107: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
 	25,  // 108: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
 	30,  // 109: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	113, // 110: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	114, // 111: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23,  // 112: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	115, // 113: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
-	116, // 114: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
-	104, // 115: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	113, // 116: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	117, // 117: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	118, // 118: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 119: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	119, // 120: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	120, // 121: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
-	121, // 122: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	104, // 123: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
-	118, // 124: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
-	125, // [125:125] is the sub-list for method output_type
-	125, // [125:125] is the sub-list for method input_type
-	125, // [125:125] is the sub-list for extension type_name
-	125, // [125:125] is the sub-list for extension extendee
-	0,   // [0:125] is the sub-list for field type_name
+	113, // 110: depotfs.v1.TombstoneRecord.part_failure:type_name -> depotfs.v1.PartFailure
+	114, // 111: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	115, // 112: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 113: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	116, // 114: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
+	117, // 115: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
+	104, // 116: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	114, // 117: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	118, // 118: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	119, // 119: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 120: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	120, // 121: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	121, // 122: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
+	122, // 123: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	104, // 124: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
+	119, // 125: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
+	126, // [126:126] is the sub-list for method output_type
+	126, // [126:126] is the sub-list for method input_type
+	126, // [126:126] is the sub-list for extension type_name
+	126, // [126:126] is the sub-list for extension extendee
+	0,   // [0:126] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }

@@ -385,7 +385,9 @@ type Seal struct {
 	// The previous attempt has written the part, and may have had others on disks that are gone. So every part must be such a one.
 	NeedsEveryPart bool `protobuf:"varint,5,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"`
 	// If set, the seal is aborted if the staged output has changed after this revision, as by another shard.
-	IfVersion     uint64 `protobuf:"varint,260,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	IfVersion uint64 `protobuf:"varint,260,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	// Of an output that has parts. The seal also seals it as empty for each failed part that has passed it.
+	Position      *SeriesPosition `protobuf:"bytes,400,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +464,111 @@ func (x *Seal) GetIfVersion() uint64 {
 	return 0
 }
 
+func (x *Seal) GetPosition() *SeriesPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// SeriesPosition orders the matches of one flag in one directory. The catalog only compares these bytes.
+type SeriesPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SeriesId      []byte                 `protobuf:"bytes,1,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	SortKey       []byte                 `protobuf:"bytes,2,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeriesPosition) Reset() {
+	*x = SeriesPosition{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeriesPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeriesPosition) ProtoMessage() {}
+
+func (x *SeriesPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeriesPosition.ProtoReflect.Descriptor instead.
+func (*SeriesPosition) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SeriesPosition) GetSeriesId() []byte {
+	if x != nil {
+		return x.SeriesId
+	}
+	return nil
+}
+
+func (x *SeriesPosition) GetSortKey() []byte {
+	if x != nil {
+		return x.SortKey
+	}
+	return nil
+}
+
+// PartFailure states that a part's job has failed, and that the part has staged what the job has left.
+type PartFailure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PassedRanges  []*PartFailure_Range   `protobuf:"bytes,1,rep,name=passed_ranges,json=passedRanges,proto3" json:"passed_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartFailure) Reset() {
+	*x = PartFailure{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartFailure) ProtoMessage() {}
+
+func (x *PartFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartFailure.ProtoReflect.Descriptor instead.
+func (*PartFailure) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PartFailure) GetPassedRanges() []*PartFailure_Range {
+	if x != nil {
+		return x.PassedRanges
+	}
+	return nil
+}
+
 type SealResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	State    OutputState            `protobuf:"varint,1,opt,name=state,proto3,enum=depotfs.v1.OutputState" json:"state,omitempty"`
@@ -477,7 +584,7 @@ type SealResult struct {
 
 func (x *SealResult) Reset() {
 	*x = SealResult{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[3]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +596,7 @@ func (x *SealResult) String() string {
 func (*SealResult) ProtoMessage() {}
 
 func (x *SealResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[3]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +609,7 @@ func (x *SealResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResult.ProtoReflect.Descriptor instead.
 func (*SealResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SealResult) GetState() OutputState {
@@ -561,7 +668,7 @@ type StagedOutput struct {
 
 func (x *StagedOutput) Reset() {
 	*x = StagedOutput{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[4]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +680,7 @@ func (x *StagedOutput) String() string {
 func (*StagedOutput) ProtoMessage() {}
 
 func (x *StagedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[4]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +693,7 @@ func (x *StagedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedOutput.ProtoReflect.Descriptor instead.
 func (*StagedOutput) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StagedOutput) GetPath() []byte {
@@ -644,7 +751,7 @@ type RunClosure struct {
 
 func (x *RunClosure) Reset() {
 	*x = RunClosure{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[5]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +763,7 @@ func (x *RunClosure) String() string {
 func (*RunClosure) ProtoMessage() {}
 
 func (x *RunClosure) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[5]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +776,7 @@ func (x *RunClosure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunClosure.ProtoReflect.Descriptor instead.
 func (*RunClosure) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunClosure) GetIncompletePaths() [][]byte {
@@ -712,7 +819,7 @@ type RunRecord struct {
 
 func (x *RunRecord) Reset() {
 	*x = RunRecord{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[6]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +831,7 @@ func (x *RunRecord) String() string {
 func (*RunRecord) ProtoMessage() {}
 
 func (x *RunRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[6]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +844,7 @@ func (x *RunRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRecord.ProtoReflect.Descriptor instead.
 func (*RunRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunRecord) GetId() uint64 {
@@ -771,13 +878,14 @@ type AttemptRecord struct {
 	StagingVersion     uint64                 `protobuf:"varint,6,opt,name=staging_version,json=stagingVersion,proto3" json:"staging_version,omitempty"` // names its staging directories
 	IsContested        bool                   `protobuf:"varint,7,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
 	IsPartial          bool                   `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	FailedParts        []byte                 `protobuf:"bytes,400,opt,name=failed_parts,json=failedParts,proto3" json:"failed_parts,omitempty"` // a bit set of those that have sent a PartFailure, and have opened no upload since
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AttemptRecord) Reset() {
 	*x = AttemptRecord{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[7]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +897,7 @@ func (x *AttemptRecord) String() string {
 func (*AttemptRecord) ProtoMessage() {}
 
 func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[7]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +910,7 @@ func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptRecord.ProtoReflect.Descriptor instead.
 func (*AttemptRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AttemptRecord) GetId() []byte {
@@ -861,6 +969,13 @@ func (x *AttemptRecord) GetIsPartial() bool {
 	return false
 }
 
+func (x *AttemptRecord) GetFailedParts() []byte {
+	if x != nil {
+		return x.FailedParts
+	}
+	return nil
+}
+
 // UploadRun links an upload to its run.
 type UploadRun struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -876,7 +991,7 @@ type UploadRun struct {
 
 func (x *UploadRun) Reset() {
 	*x = UploadRun{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[8]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1003,7 @@ func (x *UploadRun) String() string {
 func (*UploadRun) ProtoMessage() {}
 
 func (x *UploadRun) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[8]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1016,7 @@ func (x *UploadRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRun.ProtoReflect.Descriptor instead.
 func (*UploadRun) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UploadRun) GetRunId() uint64 {
@@ -968,7 +1083,7 @@ type OutputRecord struct {
 
 func (x *OutputRecord) Reset() {
 	*x = OutputRecord{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[9]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1095,7 @@ func (x *OutputRecord) String() string {
 func (*OutputRecord) ProtoMessage() {}
 
 func (x *OutputRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[9]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1108,7 @@ func (x *OutputRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRecord.ProtoReflect.Descriptor instead.
 func (*OutputRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutputRecord) GetIsPublished() bool {
@@ -1099,7 +1214,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1226,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1239,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shard) GetIndex() uint32 {
@@ -1174,7 +1289,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1301,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1314,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Piece) GetSourceVersion() []byte {
@@ -1234,7 +1349,7 @@ type JoinResult struct {
 
 func (x *JoinResult) Reset() {
 	*x = JoinResult{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1361,7 @@ func (x *JoinResult) String() string {
 func (*JoinResult) ProtoMessage() {}
 
 func (x *JoinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1374,7 @@ func (x *JoinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResult.ProtoReflect.Descriptor instead.
 func (*JoinResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JoinResult) GetIsJoined() bool {
@@ -1295,7 +1410,7 @@ type ShardEnd struct {
 
 func (x *ShardEnd) Reset() {
 	*x = ShardEnd{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1422,7 @@ func (x *ShardEnd) String() string {
 func (*ShardEnd) ProtoMessage() {}
 
 func (x *ShardEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1435,7 @@ func (x *ShardEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEnd.ProtoReflect.Descriptor instead.
 func (*ShardEnd) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardEnd) GetComparedRevision() uint64 {
@@ -1348,7 +1463,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1475,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1488,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardStatus) GetState() ShardState {
@@ -1393,6 +1508,67 @@ func (x *ShardStatus) GetRevision() uint64 {
 func (x *ShardStatus) GetUnsavedIndexes() []uint32 {
 	if x != nil {
 		return x.UnsavedIndexes
+	}
+	return nil
+}
+
+// Range has the positions from start_key to before end_key. The part lacks each output there that it has not staged.
+type PartFailure_Range struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SeriesId      []byte                 `protobuf:"bytes,1,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	StartKey      []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartFailure_Range) Reset() {
+	*x = PartFailure_Range{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartFailure_Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartFailure_Range) ProtoMessage() {}
+
+func (x *PartFailure_Range) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartFailure_Range.ProtoReflect.Descriptor instead.
+func (*PartFailure_Range) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *PartFailure_Range) GetSeriesId() []byte {
+	if x != nil {
+		return x.SeriesId
+	}
+	return nil
+}
+
+func (x *PartFailure_Range) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *PartFailure_Range) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
 	}
 	return nil
 }
@@ -1421,7 +1597,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\rhas_succeeded\x18\x03 \x01(\bR\fhasSucceeded\x122\n" +
 	"\x15unfinished_part_count\x18\x04 \x01(\rR\x13unfinishedPartCount\x12)\n" +
 	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12B\n" +
-	"\x1eprevious_start_time_unix_nanos\x18\x06 \x01(\x10R\x1apreviousStartTimeUnixNanos\"\xe3\x01\n" +
+	"\x1eprevious_start_time_unix_nanos\x18\x06 \x01(\x10R\x1apreviousStartTimeUnixNanos\"\x9c\x02\n" +
 	"\x04Seal\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x03R\n" +
 	"entryCount\x12\x1d\n" +
@@ -1431,7 +1607,17 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\fis_identical\x18\x04 \x01(\bR\visIdentical\x12(\n" +
 	"\x10needs_every_part\x18\x05 \x01(\bR\x0eneedsEveryPart\x12\x1e\n" +
 	"\n" +
-	"if_version\x18\x84\x02 \x01(\x04R\tifVersion\"\xfa\x01\n" +
+	"if_version\x18\x84\x02 \x01(\x04R\tifVersion\x127\n" +
+	"\bposition\x18\x90\x03 \x01(\v2\x1a.depotfs.v1.SeriesPositionR\bposition\"H\n" +
+	"\x0eSeriesPosition\x12\x1b\n" +
+	"\tseries_id\x18\x01 \x01(\fR\bseriesId\x12\x19\n" +
+	"\bsort_key\x18\x02 \x01(\fR\asortKey\"\xad\x01\n" +
+	"\vPartFailure\x12B\n" +
+	"\rpassed_ranges\x18\x01 \x03(\v2\x1d.depotfs.v1.PartFailure.RangeR\fpassedRanges\x1aZ\n" +
+	"\x05Range\x12\x1b\n" +
+	"\tseries_id\x18\x01 \x01(\fR\bseriesId\x12\x1b\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"\xfa\x01\n" +
 	"\n" +
 	"SealResult\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.depotfs.v1.OutputStateR\x05state\x12\x18\n" +
@@ -1457,7 +1643,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\tRunRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\ais_open\x18\x02 \x01(\bR\x06isOpen\x125\n" +
-	"\battempts\x18\x03 \x03(\v2\x19.depotfs.v1.AttemptRecordR\battempts\"\xa1\x02\n" +
+	"\battempts\x18\x03 \x03(\v2\x19.depotfs.v1.AttemptRecordR\battempts\"\xc5\x02\n" +
 	"\rAttemptRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -1468,7 +1654,8 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\x0fstaging_version\x18\x06 \x01(\x04R\x0estagingVersion\x12!\n" +
 	"\fis_contested\x18\a \x01(\bR\visContested\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\b \x01(\bR\tisPartial\"\xc4\x01\n" +
+	"is_partial\x18\b \x01(\bR\tisPartial\x12\"\n" +
+	"\ffailed_parts\x18\x90\x03 \x01(\fR\vfailedParts\"\xc4\x01\n" +
 	"\tUploadRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12)\n" +
 	"\x10attempt_revision\x18\x02 \x01(\x04R\x0fattemptRevision\x12\x12\n" +
@@ -1549,39 +1736,44 @@ func file_depotfs_v1_outputs_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_outputs_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_depotfs_v1_outputs_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_depotfs_v1_outputs_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_depotfs_v1_outputs_proto_goTypes = []any{
-	(RunState)(0),         // 0: depotfs.v1.RunState
-	(OutputState)(0),      // 1: depotfs.v1.OutputState
-	(ShardState)(0),       // 2: depotfs.v1.ShardState
-	(*RunRequest)(nil),    // 3: depotfs.v1.RunRequest
-	(*RunStatus)(nil),     // 4: depotfs.v1.RunStatus
-	(*Seal)(nil),          // 5: depotfs.v1.Seal
-	(*SealResult)(nil),    // 6: depotfs.v1.SealResult
-	(*StagedOutput)(nil),  // 7: depotfs.v1.StagedOutput
-	(*RunClosure)(nil),    // 8: depotfs.v1.RunClosure
-	(*RunRecord)(nil),     // 9: depotfs.v1.RunRecord
-	(*AttemptRecord)(nil), // 10: depotfs.v1.AttemptRecord
-	(*UploadRun)(nil),     // 11: depotfs.v1.UploadRun
-	(*OutputRecord)(nil),  // 12: depotfs.v1.OutputRecord
-	(*Shard)(nil),         // 13: depotfs.v1.Shard
-	(*Piece)(nil),         // 14: depotfs.v1.Piece
-	(*JoinResult)(nil),    // 15: depotfs.v1.JoinResult
-	(*ShardEnd)(nil),      // 16: depotfs.v1.ShardEnd
-	(*ShardStatus)(nil),   // 17: depotfs.v1.ShardStatus
+	(RunState)(0),             // 0: depotfs.v1.RunState
+	(OutputState)(0),          // 1: depotfs.v1.OutputState
+	(ShardState)(0),           // 2: depotfs.v1.ShardState
+	(*RunRequest)(nil),        // 3: depotfs.v1.RunRequest
+	(*RunStatus)(nil),         // 4: depotfs.v1.RunStatus
+	(*Seal)(nil),              // 5: depotfs.v1.Seal
+	(*SeriesPosition)(nil),    // 6: depotfs.v1.SeriesPosition
+	(*PartFailure)(nil),       // 7: depotfs.v1.PartFailure
+	(*SealResult)(nil),        // 8: depotfs.v1.SealResult
+	(*StagedOutput)(nil),      // 9: depotfs.v1.StagedOutput
+	(*RunClosure)(nil),        // 10: depotfs.v1.RunClosure
+	(*RunRecord)(nil),         // 11: depotfs.v1.RunRecord
+	(*AttemptRecord)(nil),     // 12: depotfs.v1.AttemptRecord
+	(*UploadRun)(nil),         // 13: depotfs.v1.UploadRun
+	(*OutputRecord)(nil),      // 14: depotfs.v1.OutputRecord
+	(*Shard)(nil),             // 15: depotfs.v1.Shard
+	(*Piece)(nil),             // 16: depotfs.v1.Piece
+	(*JoinResult)(nil),        // 17: depotfs.v1.JoinResult
+	(*ShardEnd)(nil),          // 18: depotfs.v1.ShardEnd
+	(*ShardStatus)(nil),       // 19: depotfs.v1.ShardStatus
+	(*PartFailure_Range)(nil), // 20: depotfs.v1.PartFailure.Range
 }
 var file_depotfs_v1_outputs_proto_depIdxs = []int32{
 	0,  // 0: depotfs.v1.RunStatus.state:type_name -> depotfs.v1.RunState
-	1,  // 1: depotfs.v1.SealResult.state:type_name -> depotfs.v1.OutputState
-	0,  // 2: depotfs.v1.SealResult.run_state:type_name -> depotfs.v1.RunState
-	1,  // 3: depotfs.v1.StagedOutput.state:type_name -> depotfs.v1.OutputState
-	10, // 4: depotfs.v1.RunRecord.attempts:type_name -> depotfs.v1.AttemptRecord
-	2,  // 5: depotfs.v1.ShardStatus.state:type_name -> depotfs.v1.ShardState
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	6,  // 1: depotfs.v1.Seal.position:type_name -> depotfs.v1.SeriesPosition
+	20, // 2: depotfs.v1.PartFailure.passed_ranges:type_name -> depotfs.v1.PartFailure.Range
+	1,  // 3: depotfs.v1.SealResult.state:type_name -> depotfs.v1.OutputState
+	0,  // 4: depotfs.v1.SealResult.run_state:type_name -> depotfs.v1.RunState
+	1,  // 5: depotfs.v1.StagedOutput.state:type_name -> depotfs.v1.OutputState
+	12, // 6: depotfs.v1.RunRecord.attempts:type_name -> depotfs.v1.AttemptRecord
+	2,  // 7: depotfs.v1.ShardStatus.state:type_name -> depotfs.v1.ShardState
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_outputs_proto_init() }
@@ -1595,7 +1787,7 @@ func file_depotfs_v1_outputs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_outputs_proto_rawDesc), len(file_depotfs_v1_outputs_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1755,7 +1755,8 @@ type FinishRunRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Token         *UploadToken           `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	ShardEnd      *ShardEnd              `protobuf:"bytes,260,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"` // if set, the request acts on a run only once the shards have completed their transfer
+	ShardEnd      *ShardEnd              `protobuf:"bytes,260,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"`          // if set, the request acts on a run only once the shards have completed their transfer
+	PartFailure   *PartFailure           `protobuf:"bytes,400,opt,name=part_failure,json=partFailure,proto3" json:"part_failure,omitempty"` // if set, the request records only this, and no success
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1807,6 +1808,13 @@ func (x *FinishRunRequest) GetToken() *UploadToken {
 func (x *FinishRunRequest) GetShardEnd() *ShardEnd {
 	if x != nil {
 		return x.ShardEnd
+	}
+	return nil
+}
+
+func (x *FinishRunRequest) GetPartFailure() *PartFailure {
+	if x != nil {
+		return x.PartFailure
 	}
 	return nil
 }
@@ -2697,12 +2705,13 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x120\n" +
 	"\x14orphan_depot_numbers\x18\x04 \x03(\rR\x12orphanDepotNumbers\"\x15\n" +
-	"\x13CloseUploadResponse\"\x94\x01\n" +
+	"\x13CloseUploadResponse\"\xd1\x01\n" +
 	"\x10FinishRunRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12-\n" +
 	"\x05token\x18\x02 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x122\n" +
-	"\tshard_end\x18\x84\x02 \x01(\v2\x14.depotfs.v1.ShardEndR\bshardEnd\"\xb9\x01\n" +
+	"\tshard_end\x18\x84\x02 \x01(\v2\x14.depotfs.v1.ShardEndR\bshardEnd\x12;\n" +
+	"\fpart_failure\x18\x90\x03 \x01(\v2\x17.depotfs.v1.PartFailureR\vpartFailure\"\xb9\x01\n" +
 	"\x11FinishRunResponse\x12'\n" +
 	"\x03run\x18\x01 \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x120\n" +
@@ -2855,10 +2864,11 @@ var file_depotfs_v1_upload_proto_goTypes = []any{
 	(*SealResult)(nil),                // 46: depotfs.v1.SealResult
 	(*JoinResult)(nil),                // 47: depotfs.v1.JoinResult
 	(*ShardEnd)(nil),                  // 48: depotfs.v1.ShardEnd
-	(*RunClosure)(nil),                // 49: depotfs.v1.RunClosure
-	(*ShardStatus)(nil),               // 50: depotfs.v1.ShardStatus
-	(*StagedOutput)(nil),              // 51: depotfs.v1.StagedOutput
-	(UploadState)(0),                  // 52: depotfs.v1.UploadState
+	(*PartFailure)(nil),               // 49: depotfs.v1.PartFailure
+	(*RunClosure)(nil),                // 50: depotfs.v1.RunClosure
+	(*ShardStatus)(nil),               // 51: depotfs.v1.ShardStatus
+	(*StagedOutput)(nil),              // 52: depotfs.v1.StagedOutput
+	(UploadState)(0),                  // 53: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	32, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
@@ -2900,44 +2910,45 @@ var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	3,  // 36: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
 	3,  // 37: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
 	48, // 38: depotfs.v1.FinishRunRequest.shard_end:type_name -> depotfs.v1.ShardEnd
-	37, // 39: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
-	49, // 40: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
-	50, // 41: depotfs.v1.FinishRunResponse.shard:type_name -> depotfs.v1.ShardStatus
-	3,  // 42: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
-	51, // 43: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
-	37, // 44: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
-	26, // 45: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	52, // 46: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	7,  // 47: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
-	33, // 48: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
-	34, // 49: depotfs.v1.UploadInfo.shard:type_name -> depotfs.v1.Shard
-	26, // 50: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	49, // 51: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
-	31, // 52: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	15, // 53: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	4,  // 54: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	6,  // 55: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	9,  // 56: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	18, // 57: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	20, // 58: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
-	22, // 59: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
-	24, // 60: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	27, // 61: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	29, // 62: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	5,  // 63: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	8,  // 64: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	16, // 65: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	19, // 66: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	21, // 67: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
-	23, // 68: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
-	25, // 69: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	28, // 70: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	30, // 71: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	63, // [63:72] is the sub-list for method output_type
-	54, // [54:63] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	49, // 39: depotfs.v1.FinishRunRequest.part_failure:type_name -> depotfs.v1.PartFailure
+	37, // 40: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
+	50, // 41: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
+	51, // 42: depotfs.v1.FinishRunResponse.shard:type_name -> depotfs.v1.ShardStatus
+	3,  // 43: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
+	52, // 44: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
+	37, // 45: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
+	26, // 46: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	53, // 47: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	7,  // 48: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
+	33, // 49: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
+	34, // 50: depotfs.v1.UploadInfo.shard:type_name -> depotfs.v1.Shard
+	26, // 51: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	50, // 52: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
+	31, // 53: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	15, // 54: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 55: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 56: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	9,  // 57: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	18, // 58: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	20, // 59: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
+	22, // 60: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
+	24, // 61: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	27, // 62: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	29, // 63: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 64: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	8,  // 65: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	16, // 66: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	19, // 67: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	21, // 68: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
+	23, // 69: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
+	25, // 70: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	28, // 71: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	30, // 72: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	64, // [64:73] is the sub-list for method output_type
+	55, // [55:64] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }

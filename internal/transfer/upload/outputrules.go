@@ -34,6 +34,7 @@ var (
 // outputRule is one --output flag, or else --by-age, the end of the run or a restored source, which have no pattern.
 type outputRule struct {
 	signal  signal
+	glob    string // the text of pattern
 	pattern *pattern.Numbered
 }
 
@@ -51,7 +52,7 @@ type outputRules struct {
 func parseOutputRules(texts []string, rootPaths []string) (rules outputRules, err error) {
 	for _, text := range texts {
 		signalName, glob, _ := strings.Cut(text, ":")
-		rule := &outputRule{signal: signal(signalName)}
+		rule := &outputRule{signal: signal(signalName), glob: glob}
 		if !slices.Contains([]signal{signalRename, signalMarker, signalNext}, rule.signal) || glob == "" {
 			return rules, newInvalidArgumentError("output %q is malformed, expected rename:PATTERN, marker:PATTERN or next:PATTERN", text)
 		} else if rule.pattern, err = pattern.ParseNumbered(glob, rootPaths...); err != nil {

@@ -102,6 +102,8 @@ func (p *pass) endRun() (needsRepeat bool, err error) {
 	}
 	if p.share.IsDivided() {
 		return false, nil
+	} else if p.end == runFailed && p.options.PartCount > 1 && p.getOutcome() == session.Completed && !p.needsRepeat.Load() {
+		return false, p.failPart()
 	}
 	isWhole := func() bool {
 		end, _ := p.readEnd()

@@ -235,6 +235,9 @@ func (p *pipeline) prepareStaged(staged []task) (hasChanged bool, err error) {
 // sealOutput follows the comparison of c with its staged version.
 func (p *pipeline) sealOutput(c *candidate) error {
 	part := &pb.Seal{EntryCount: int64(len(c.compared)), NeedsEveryPart: c.needsEveryPart, IfVersion: uint64(c.stagedVersion)}
+	if p.options.PartCount > 1 {
+		part.Position = c.group.key.getPosition()
+	}
 	for _, t := range c.compared {
 		switch part.ByteCount += t.Size(); {
 		case t.IsDir() || t.hasContent():

@@ -56,7 +56,7 @@ type put struct {
 
 	// These are for a source that is one of several parts. The keys of the first two are the names of outputs.
 	sealedPaths, failedOutputs map[string]string
-	lastSealed                 map[seriesKey]groupKey
+	lastSealed                 map[seriesKey]*outputGroup
 }
 
 // pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
@@ -159,7 +159,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	}
 	state := &put{
 		marked: map[string]bool{}, isPartial: options.Partial, keepCount: defaultKeepLast,
-		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, lastSealed: map[seriesKey]groupKey{},
+		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, lastSealed: map[seriesKey]*outputGroup{},
 	}
 	startTime, needsDirectory := time.Now(), options.Partial || options.PartCount > 0
 	openTree := localsource.OpenTree

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
@@ -25,8 +23,6 @@ const (
 	maxAttemptIDLength = 128
 	partPollInterval   = 500 * time.Millisecond
 )
-
-var numberPattern = regexp.MustCompile(`[0-9]+`)
 
 // newRunRequest returns nil for a Put that has no run.
 func newRunRequest(options Options, startTime time.Time) *pb.RunRequest {
@@ -97,28 +93,6 @@ func (p *pipeline) updateParts() error {
 		}
 		return err
 	})
-}
-
-// recordSealed takes an output that is sealed or published as it is.
-func (p *pipeline) recordSealed(o *output) {
-	if key := o.group.key; p.options.PartCount > 1 && p.outputs.isFromAttempt(o) {
-		p.lastSealed[key.seriesKey] = key
-	}
-}
-
-// hasPassed reports whether this part lacks the output name, and has sealed a later match of the same flag. Two
-// names without a counter have an order only if they differ in nothing but numbers.
-func (p *pipeline) hasPassed(name string) bool {
-	rule, counter := p.outputs.matchName(name, true)
-	last, hasSealed := p.lastSealed[seriesKey{rule, localsource.GetParent(name)}]
-	if _, err := p.lookupStagedSource(name, ""); !hasSealed || !localsource.IsAbsent(err) {
-		return false
-	} else if counter != "" {
-		order := compareNumbers(last.counter, counter)
-		return order > 0 || order == 0 && rule.signal == signalNext // that signal completes a whole group
-	}
-	return slices.Equal(numberPattern.Split(name, -1), numberPattern.Split(last.name, -1)) &&
-		slices.CompareFunc(numberPattern.FindAllString(last.name, -1), numberPattern.FindAllString(name, -1), compareNumbers) > 0
 }
 
 // checkUncontested waits until an earlier attempt is known to be dead or live, and fails if the run has another live watch.

@@ -63,6 +63,14 @@ type groupKey struct {
 	counter, name string // one is empty
 }
 
+func newGroupKey(name string, rule *outputRule, counter string) groupKey {
+	key := groupKey{seriesKey: seriesKey{rule, localsource.GetParent(name)}, counter: counter}
+	if counter == "" {
+		key.name = name
+	}
+	return key
+}
+
 // compareGroups orders groups by their last writes. Within one tick of the file system's clock, the counters decide.
 func compareGroups(a, b *outputGroup) int {
 	return cmp.Or(a.newestWrite.Compare(b.newestWrite), compareNumbers(a.key.counter+a.key.name, b.key.counter+b.key.name))
@@ -122,10 +130,7 @@ func (t *outputTable) findOutput(relativePath string, isDirectory bool) (_ *outp
 }
 
 func (t *outputTable) addOutput(source, name string, rule *outputRule, counter string) *output {
-	key := groupKey{seriesKey: seriesKey{rule, localsource.GetParent(name)}, counter: counter}
-	if counter == "" {
-		key.name = name
-	}
+	key := newGroupKey(name, rule, counter)
 	if t.groups[key] == nil {
 		t.groups[key] = &outputGroup{key: key}
 	}

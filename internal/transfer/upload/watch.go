@@ -113,7 +113,7 @@ func (w *watch) followUntilEnd() error {
 	ticker := time.NewTicker(localsource.ScanInterval)
 	defer ticker.Stop()
 	steps := []func() error{w.pollParts, w.readSignals, w.saveReadyFiles, w.publishOutputs, w.removePublished}
-	for deadline := time.Now().Add(w.outputs.minAge); ; {
+	for deadline := (time.Time{}); ; {
 		end, _ := w.readEnd() // the pass reads it again
 		w.applyResults()
 		w.scanCount++
@@ -122,11 +122,14 @@ func (w *watch) followUntilEnd() error {
 		for ; len(w.signaled) > 0; w.signaled = w.signaled[1:] {
 			w.scanner.Recheck(w.signaled[0])
 		}
-		if end == runGoesOn {
-			deadline = time.Now().Add(w.outputs.minAge + 2*localsource.ScanInterval)
+		switch {
+		case end == runGoesOn:
+			deadline = time.Time{}
 			w.reportHints()
-		} else if time.Now().After(deadline) || !w.hasAgingOutput(end) {
+		case !w.hasAgingOutput(end) || !deadline.IsZero() && time.Now().After(deadline):
 			return nil
+		case deadline.IsZero(): // a watch that has been paused may have found every output in this scan
+			deadline = time.Now().Add(w.outputs.minAge + 2*localsource.ScanInterval)
 		}
 		for _, runStep := range steps {
 			if err := runStep(); err != nil {

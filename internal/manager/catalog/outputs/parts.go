@@ -31,6 +31,14 @@ func (s partSet) with(part uint32) partSet {
 	return added
 }
 
+func (s partSet) without(part uint32) partSet {
+	remaining := slices.Clone(s)
+	if s.has(part) {
+		remaining[part/8] &^= 1 << (part % 8)
+	}
+	return remaining
+}
+
 func (s partSet) count() (count uint32) {
 	for _, element := range s {
 		count += uint32(bits.OnesCount8(element))
@@ -165,9 +173,14 @@ func (w *OutputWriter) addPart(whole namespace.Entry, own *namespace.Entry, path
 	} else if err != nil {
 		return whole, err
 	}
+	sealedParts, err := w.addFailedParts(whole, path, seal.GetPosition())
+	if err != nil {
+		return whole, err
+	}
 	w.EditOutputRecord(&whole, func(record *pb.OutputRecord) {
-		record.SealedParts = partSet(record.GetSealedParts()).with(part)
-		record.HasOrdinaryPart = record.GetHasOrdinaryPart() || own == nil || !seal.GetNeedsEveryPart()
+		hasEmptyPart := own == nil || !bytes.Equal(sealedParts, record.GetSealedParts())
+		record.SealedParts = sealedParts.with(part)
+		record.HasOrdinaryPart = record.GetHasOrdinaryPart() || hasEmptyPart || !seal.GetNeedsEveryPart()
 		record.NeedsEveryPart = record.GetNeedsEveryPart() || seal.GetNeedsEveryPart()
 	})
 	if own == nil {

@@ -52,7 +52,7 @@ func (t *Transaction) getOpeningRunStatus(upload pending.Upload) (*pb.RunStatus,
 	return &pb.RunStatus{State: pb.RunState_RUN_STATE_OPEN}, nil
 }
 
-// FinishRun executes the command with which a part or a shard reports its success. The last one closes the run.
+// FinishRun executes the command with which a part or a shard reports its end. The last success closes the run.
 func (t *Transaction) FinishRun(request *pb.FinishRunRequest) (*pb.FinishRunResponse, error) {
 	upload, err := t.RequireUpload(request.GetToken(), t.Caller.GetName())
 	if err != nil {
@@ -64,7 +64,9 @@ func (t *Transaction) FinishRun(request *pb.FinishRunRequest) (*pb.FinishRunResp
 	}
 	t.Saving.Upload = upload
 	response := &pb.FinishRunResponse{Closure: &pb.RunClosure{}}
-	if end := request.GetShardEnd(); end != nil {
+	if failure := request.GetPartFailure(); failure != nil {
+		return response, t.recordFailure(run, failure)
+	} else if end := request.GetShardEnd(); end != nil {
 		if response.Shard, err = t.endShard(upload, end); errors.Is(err, core.ErrStepFull) {
 			return &pb.FinishRunResponse{HasMore: true}, nil
 		} else if err != nil || response.GetShard().GetState() != pb.ShardState_SHARD_STATE_COMPLETED {

@@ -302,6 +302,7 @@ func (t *Transaction) beginAttempt(run UploadRun, request *pb.RunRequest) (_ *pb
 // continueAttempt ends any other upload of the same part, so that only shards share a staging directory.
 func (t *Transaction) continueAttempt(run UploadRun, request *pb.RunRequest) (err error) {
 	run.attempt.StartTimeUnixNanos = min(run.attempt.GetStartTimeUnixNanos(), request.GetStartTimeUnixNanos())
+	run.attempt.FailedParts = partSet(run.attempt.GetFailedParts()).without(request.GetPart()) // its source may change again
 	run.contestLastAttempt()
 	uploads := t.listRunUploads(run, func(other pending.Upload) bool {
 		return other.Run.GetAttemptRevision() == run.attempt.GetRevision() && other.Run.GetPart() == request.GetPart() && other.Shard == nil

@@ -111,6 +111,12 @@ func (s *Session) FinishRun(ctx context.Context) (*pb.RunClosure, error) {
 	return closure, err
 }
 
+// FailPart records what the upload's part has passed, for the outputs that other parts seal from now on.
+func (s *Session) FailPart(ctx context.Context, failure *pb.PartFailure) error {
+	_, err := s.cluster.Uploads.FinishRun(ctx, &pb.FinishRunRequest{RequestId: managerclient.NewRequestID(), Token: s.token, PartFailure: failure})
+	return err
+}
+
 // EndShare states that the upload has saved its share of the run, as a shard if shardEnd is set. If that completes the transfer, it closes the run.
 func (s *Session) EndShare(ctx context.Context, shardEnd *pb.ShardEnd) (*pb.ShardStatus, *pb.RunClosure, error) {
 	closure := &pb.RunClosure{}

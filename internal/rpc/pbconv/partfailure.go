@@ -1,0 +1,17 @@
+package pbconv
+
+import (
+	"bytes"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// MaxPartFailureBytes bounds the encoded size of a [pb.PartFailure].
+const MaxPartFailureBytes = 64 << 10
+
+// IsInRange reports whether passed contains position. It is false if either is nil.
+func IsInRange(position *pb.SeriesPosition, passed *pb.PartFailure_Range) bool {
+	key := position.GetSortKey()
+	return position != nil && bytes.Equal(position.GetSeriesId(), passed.GetSeriesId()) &&
+		bytes.Compare(passed.GetStartKey(), key) <= 0 && bytes.Compare(key, passed.GetEndKey()) < 0
+}
