@@ -80,11 +80,17 @@ func mapPages[Item, Result any](ctx context.Context, items iter.Seq[Item], getSi
 				if slots.Acquire(pageCtx, weight) != nil {
 					return
 				}
-				getResults := sync.OnceValues(func() ([]Result, error) { return processPage(pageCtx, page) })
-				running.Go(func() { _, _ = getResults() })
+				var results []Result
+				var err error
+				done := make(chan struct{})
+				running.Go(func() {
+					defer close(done)
+					results, err = processPage(pageCtx, page)
+				})
 				pages <- func() ([]Result, error) {
-					defer slots.Release(weight)
-					return getResults()
+					<-done
+					slots.Release(weight)
+					return results, err
 				}
 			}
 		})
