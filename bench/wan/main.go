@@ -16,6 +16,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -141,7 +142,11 @@ func runInNetwork(o options, arguments []string) (err error) {
 		return err
 	}
 
-	signal.Notify(make(chan os.Signal, 1), os.Interrupt) // the command needs the network while it cleans up
+	// go-fuse opens /dev/fuse without O_CLOEXEC. If this process died, the command's copy would block the disks' I/O forever.
+	if err := unix.CloseRange(uint(unix.Stderr)+1, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return fmt.Errorf("set close-on-exec on the file descriptors: %w", err)
+	}
+	signal.Notify(make(chan os.Signal, 1), os.Interrupt, unix.SIGTERM) // the command needs the network while it cleans up
 	// The command inherits this thread's nice value. Many busy processes would otherwise delay the packets, which looks like a queue.
 	if err := unix.Setpriority(unix.PRIO_PROCESS, 0, commandNiceValue); err != nil {
 		return fmt.Errorf("set the command's nice value to %d: %w", commandNiceValue, err)
