@@ -3,6 +3,7 @@ package maintenanceservice
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -24,6 +25,9 @@ const maxDamagedFilePage = 2000
 
 // ListDamagedFiles returns a page of the files that have extents below k, the worst first, or their sums for some trees.
 func (s *Service) ListDamagedFiles(ctx context.Context, request *pb.ListDamagedFilesRequest) (*pb.ListDamagedFilesResponse, error) {
+	if request.GetOffset() != 0 {
+		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("this client is too old to list more than one page of damaged files; upgrade it to the managers' release"))
+	}
 	view, err := s.config.Catalog.OpenView(ctx)
 	if err != nil {
 		return nil, err

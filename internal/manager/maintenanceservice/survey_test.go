@@ -23,6 +23,12 @@ func TestLostExtentsStayCountedWhenAnotherDepotFails(t *testing.T) {
 	require.True(t, status.GetDamageIsPartial())
 }
 
+func TestPagingOfDamagedFilesByOffsetIsRefused(t *testing.T) {
+	service, _ := startService(t, 1<<20)
+	_, err := service.ListDamagedFiles(t.Context(), &pb.ListDamagedFilesRequest{Offset: maxDamagedFilePage, Limit: 1})
+	require.ErrorContains(t, err, "too old")
+}
+
 func TestCountIsPartialUntilEveryDepotsStateIsKnown(t *testing.T) {
 	service, c := startService(t, 1<<20)
 	c.Catalog.RegisterDepots(exnode.Depot{ID: exnode.DepotID{1}, Site: "site-09", Address: "127.0.0.1:1"})

@@ -341,8 +341,9 @@ func (x *DamagedFile) GetContentId() uint64 {
 
 // ListDamagedFilesRequest selects a page of the files below k, ranked by lost and then by under-replicated extents.
 type ListDamagedFilesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"` // of the second release; refused unless it is zero
+	Limit  uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The page starts after the rank of this file, whose path is ignored. Repair only
 	// lowers a file's rank, so it may repeat a file on a later page, but skips none.
 	After *DamagedFile `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
@@ -381,6 +382,13 @@ func (x *ListDamagedFilesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListDamagedFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListDamagedFilesRequest) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListDamagedFilesRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
 }
 
 func (x *ListDamagedFilesRequest) GetLimit() uint32 {
@@ -1707,11 +1715,12 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x18under_replicated_extents\x18\x02 \x01(\x03R\x16underReplicatedExtents\x12!\n" +
 	"\flost_extents\x18\x03 \x01(\x03R\vlostExtents\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x04 \x01(\x04R\tcontentId\"\x88\x01\n" +
-	"\x17ListDamagedFilesRequest\x12\x14\n" +
+	"content_id\x18\x04 \x01(\x04R\tcontentId\"\x9a\x01\n" +
+	"\x17ListDamagedFilesRequest\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12-\n" +
 	"\x05after\x18\x03 \x01(\v2\x17.depotfs.v1.DamagedFileR\x05after\x12\"\n" +
-	"\fsummed_paths\x18\xbe\x01 \x03(\fR\vsummedPathsJ\x04\b\x01\x10\x02\"\xb2\x01\n" +
+	"\fsummed_paths\x18\xbe\x01 \x03(\fR\vsummedPaths\"\xb2\x01\n" +
 	"\x18ListDamagedFilesResponse\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.depotfs.v1.DamagedFileR\x05files\x12\x1f\n" +
 	"\vtotal_files\x18\x02 \x01(\x03R\n" +
