@@ -18,6 +18,8 @@ type Shortage struct {
 	Length       int64 // of the longest extent
 	ByteCount    int64
 	MissingBytes int64 // of byteCount, for which no space is free
+	// hasPenalizedSpace means that a target site that has just failed to answer has room, and that the extents have more than one replica.
+	hasPenalizedSpace bool
 }
 
 func (s Shortage) isUnmetRepair() bool { return s.IsEssential && s.MissingBytes > 0 }
@@ -53,22 +55,23 @@ type Findings struct {
 	isDrainBlockedByTrash, isDrainBlockedBySavedFile bool
 	undrainedSiteCount                               int
 	// awaitedSpace is missing from Space, although its depots may be back by now.
-	awaitedSpace []directory.Entry
+	awaitedSpace    []directory.Entry
+	unansweredSites []exnode.Site
 	// groups has the copies so far. Its size does not grow with their number.
 	groups map[shortageKey]Shortage
 }
 
 type shortageKey struct {
-	sites       string
-	isEssential bool
-	lengthClass int
+	sites                          string
+	isEssential, hasPenalizedSpace bool
+	lengthClass                    int
 }
 
 // NewFindings starts the findings of a scan of current.
 func NewFindings(current *plan.Snapshot) *Findings {
 	return &Findings{
 		Space: current.Space, awaitedSpace: listAwaitedSpace(current), groups: map[shortageKey]Shortage{},
-		undrainedSiteCount: len(current.View.Depots().CountUndrainedBySite()),
+		undrainedSiteCount: len(current.View.Depots().CountUndrainedBySite()), unansweredSites: current.UnansweredSites,
 	}
 }
 
@@ -85,9 +88,12 @@ func (f *Findings) AddExtent(extent *plan.Extent, work plan.Work) {
 		return
 	}
 	copyCount := min(max(extent.File.Policy.MinReplicas-len(work.LastingSites), 1), len(sites))
-	key := shortageKey{plan.FormatSiteKey(sites), work.IsEssential, bits.Len64(uint64(extent.Length))}
+	hasPenalizedSpace := len(work.LastingSites) > 1 && slices.ContainsFunc(f.unansweredSites, func(site exnode.Site) bool {
+		return slices.Contains(work.TargetSites, site) && f.Space.HasSpace([]exnode.Site{site}, extent.Length)
+	})
+	key := shortageKey{plan.FormatSiteKey(sites), work.IsEssential, hasPenalizedSpace, bits.Len64(uint64(extent.Length))}
 	f.groups[key] = Shortage{
-		Sites: sites, IsEssential: work.IsEssential,
+		Sites: sites, IsEssential: work.IsEssential, hasPenalizedSpace: hasPenalizedSpace,
 		Length: max(extent.Length, f.groups[key].Length), ByteCount: f.groups[key].ByteCount + int64(copyCount)*extent.Length,
 	}
 }

@@ -28,6 +28,8 @@ type purgerState struct {
 	stalls                          uploadStalls
 	yields                          map[exnode.Site]*purgeYield
 	nextSearchAt, nextDrainSearchAt time.Time
+	// penalizedSince is the start of the period in which every pass has found a shortage with hasPenalizedSpace, or zero.
+	penalizedSince time.Time
 }
 
 // purgeForSpace purges the oldest items that have replicas where the open uploads and the essential copies of results lack space,
@@ -42,6 +44,7 @@ func (r *Reclaimer) purgeForSpace(ctx context.Context, current *plan.Snapshot, r
 	hasTrash, err := current.View.HasTrash()
 	err = cmp.Or(err, r.purges.advanceReleases(current, oldestReadAt))
 	delayedSites, startedAt := r.assessPurges(current, results), time.Now()
+	awaitsPenalizedSites := r.updatePenalizedPeriod(results) < current.View.Settings().RepairWindow/purgeDelayDivisor
 	// Just after a start, the free space of a depot that has neither sent a heartbeat nor timed out counts as zero.
 	if err != nil || !hasTrash || current.Resolver.CheckDirectoryKnown(current.View) != nil || startedAt.Before(r.nextSearchAt) {
 		return err
@@ -49,7 +52,8 @@ func (r *Reclaimer) purgeForSpace(ctx context.Context, current *plan.Snapshot, r
 	var needs []spaceNeed
 	for _, result := range results {
 		if result.hasSavedExtentBelowK || !slices.ContainsFunc(append(listAwaitedSpace(current), result.awaitedSpace...), isRestarting) {
-			needs = append(needs, listCopyNeeds(result.Shortages, r.sumPendingBytes(result.Space))...)
+			shortages := slices.DeleteFunc(slices.Clone(result.Shortages), func(next Shortage) bool { return next.hasPenalizedSpace && awaitsPenalizedSites })
+			needs = append(needs, listCopyNeeds(shortages, r.sumPendingBytes(result.Space))...)
 		}
 	}
 	uploadNeeds := r.listUploadNeeds(current)
@@ -61,6 +65,20 @@ func (r *Reclaimer) purgeForSpace(ctx context.Context, current *plan.Snapshot, r
 		return err
 	}
 	return r.purgeItems(ctx, current, items)
+}
+
+// updatePenalizedPeriod returns for how long a repair has lacked space although a site with a penalty has some.
+// A penalty often ends within seconds, as after a change of leader, but a purge cannot be undone.
+func (r *Reclaimer) updatePenalizedPeriod(results []*Findings) time.Duration {
+	isPenalized := slices.ContainsFunc(results, func(result *Findings) bool {
+		return slices.ContainsFunc(result.Shortages, func(next Shortage) bool { return next.hasPenalizedSpace && next.isUnmetRepair() })
+	})
+	if !isPenalized {
+		r.penalizedSince = time.Time{}
+		return 0
+	}
+	r.penalizedSince = cmp.Or(r.penalizedSince, time.Now())
+	return time.Since(r.penalizedSince)
 }
 
 func (r *Reclaimer) sumPendingBytes(space *plan.SpaceMap) SiteBytes {
