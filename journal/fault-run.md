@@ -232,3 +232,12 @@ blocked in one direction and most sites nearly full. Nothing was lost. The cause
 Seeds 23001 to 23030 passed on 64ebbfb2, with `-duration 30s`, six at a time; the even ones had `-many-hosts`. Earlier, a tester ran 21001 to 21015. Only 21006
 (`-many-hosts -partial-failures`) failed, because the checker observed the replicas 1 s before a copy was listed. It now observes them after the last downloads too (025f2e78).
 The renewal storm on dc9a04d9 kept 5,012,046 allocations on 1,000 depots for three leases, through 1,669 pauses of depots and six kills of managers. None lapsed, and the least lease was 0.33 L.
+
+## Seeds 44001 to 44030
+
+These ran for 30 s each on 90b180f3, four at a time at load averages of 120 to 280. The even ones had `-many-hosts`, and every fifth `-partial-failures`. 28 passed.
+
+| Seed | Failure | Finding |
+|---|---|---|
+| 44015 | *Removed sources are saved* had no case; no check had a violation | The pool was full, and its watches removed no source. The cause is unknown. With less load, the seed gave 92 cases on fb58e527, and 76 on 3c72be76 |
+| 44030 | Two files listed five replicas, for a target of four | Two of five sites were lost for good, so the target could not be met, and their replicas rightly stayed listed. The check was wrong. It now leaves out the replicas at offline sites, but only while fewer sites are online than the target |

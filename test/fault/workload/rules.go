@@ -301,7 +301,7 @@ func checkRuledFile(file exNode, observation history.Observation, required, perm
 		return fmt.Errorf("%s has the policy %+v, but its rules name %v", file.Path, policy, required)
 	}
 	for _, extent := range observation.Extents {
-		if len(extent.Replicas) > policy.TargetReplicas {
+		if countRemovableReplicas(extent.Replicas, policy.TargetReplicas, depots) > policy.TargetReplicas {
 			return fmt.Errorf("%s has more replicas than the policy %+v: %+v", file.Path, policy, extent)
 		}
 		for _, site := range required {
@@ -315,4 +315,21 @@ func checkRuledFile(file exNode, observation history.Observation, required, perm
 		}
 	}
 	return nil
+}
+
+// countRemovableReplicas counts all of replicas, unless fewer than targetCount sites are online.
+// That count then cannot be met, so those at the other sites stay listed, in case they return.
+func countRemovableReplicas(replicas []history.ObservedReplica, targetCount int, depots []client.DepotStatus) (count int) {
+	onlineSites := map[exnode.Site]bool{}
+	for _, depot := range depots {
+		if depot.Online {
+			onlineSites[depot.Site] = true
+		}
+	}
+	for _, replica := range replicas {
+		if onlineSites[replica.Site] || len(onlineSites) >= targetCount {
+			count++
+		}
+	}
+	return count
 }
