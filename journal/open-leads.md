@@ -100,7 +100,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 
 | Lead | What is known |
 |---|---|
-| On 200 depots, a `put` ends 6 to 10 s after its last 1%, once 43 s after two sites were lost. A cold pool costs 7 s, and the farthest sites get half their share | [The table](delivery-timeline-followers.md) |
+| On 200 depots, a `put` ends 6 to 10 s after its last 1%. A cold pool costs 7 s, and the farthest sites get half their share | [The table](delivery-timeline-followers.md) |
 | Tasks raise the 99th percentile of another user's `stat` 2 to 6 times on a quiet cluster | [Not traced](pacing-background-commands.md) |
 | An augment waits for the extents that other users have in flight to its site | [12 s more](tasks.md) at 2 MB/s |
 | The first `put` under a rule for a slow site that has no measured rate took 7.9 s instead of 0.6 (seen) | Later ones took at most 0.3 s longer |
@@ -113,5 +113,8 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | A site that has received only from slow writers for a minute keeps that rate for an hour | Only a long upload [probes it](forgetting-a-brief-rate.md) |
 | A depot with a weak link at a followers' site takes 20 s and more for some pulls | [Unequal depots](forty-sites-on-one-machine.md#the-slow-pulls) |
 | The state machine applies small files 10 to 18% more slowly than that of baed4339 (shared cores) | The profile has no single cause. The managers as a whole save over twice as many |
+| For 2 minutes after the loss of a site, repair is paced as if users were active | The loads that its depots had open [count as transfers](delivery-timeline-final.md) until they time out. The default window starts repair later than that |
+| Delivery by rules takes 1.7 times its limit on 200 depots | [The disks read 114 GB](delivery-timeline-final.md), probably to re-read survivors (not confirmed) |
+| With two sites lost there, the slowest `cat` of 16 KiB took 3 to 19 s | Not traced |
 | A repair's scans pass over the extents that it has repaired | [Small replicas](repair-of-small-files.md) |
 | A gateway cannot store the MD5 of an object that its user may not write | Each such gateway reads the object again |

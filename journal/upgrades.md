@@ -15,7 +15,7 @@ Each release creates a cluster of ten depots and five managers. It leaves a save
 subscription. The managers are upgraded, and then the depots. The new program must read all of it, resume the `put`, finish both runs, and continue the subscription without repeating an output.
 
 A second test upgrades baed4339 under load, with leases of 30 s. Two old and two new clients save and download trees throughout, and no command may fail. The depots are upgraded one by one,
-10 s or more apart, and a site is killed when three are new. Its first run saved and checked 912 trees, with no lapse.
+10 s or more apart, and a site is killed when three are new. Its run on fb58e527 saved and checked 950 trees, with no lapse.
 
 ## What it found
 
