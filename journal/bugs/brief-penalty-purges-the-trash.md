@@ -13,3 +13,7 @@ only the full one remains, and its trash was purged at once. A penalty is a gues
 | **For sites that have failed to answer, purge once that has lasted W/16, or at once for a last replica** | Chosen. It is the delay that a futile purge already gets |
 
 Moves and evictions do not wait, since they can be undone. `TestPenaltyOfTheSitesWithSpacePurgesNothingUntilItHasLasted` covers it.
+
+**It is still open.** With that change, the same check saw two more purges, each about 6 s after sites had failed. Before the first, copies had failed because their *source* was unreachable, which
+penalizes healthy targets too, and W/16 was only 2.5 s. The second followed the loss of two sites, so extents were probably on their last replica, which does not wait. Neither was traced.
+The next thing to try is to leave out of a purge's shortage only the sites that have failed as targets.
