@@ -7,15 +7,15 @@ An idle virtual machine with 32 EPYC vCPUs and 128 GiB. Each commit alternated w
 
 | # | Goal | Median (worst) | Verdict, and what limits a miss |
 |---|---|---|---|
-| S1 † | 80%; 90% for two minutes | `put` 89; `get` 87 | Met for 30 s. No run of two minutes |
+| S1 | 80%; 90% for two minutes | `put` 91 (89); `get` 93 (86) | Met with runs of 30 s. No run of two minutes was made |
 | S2 | 80%; a small read under 1 s | 69 (63); 1.1 (1.3) s. None fails | Missed. The disk is 84 to 93% busy, with 160 seeks per GB. The run had four cores, 72 to 79% busy; [earlier](figures-after-the-redesign.md) it had 71 and 0.83 s |
-| S3 | 80%; twice the best peer | 83 (81); 1.3 times SeaweedFS | The first is met. Twice SeaweedFS is 126% of the bound |
+| S3 | 80%; twice the best peer | 82 (82); 1.3 times SeaweedFS. With `-seed 7`, 55 (42) | Met only on the tuned network; on the other, [followers fill some depots' links](forty-sites-on-one-machine.md#the-slow-pulls). Twice SeaweedFS is 126% of the bound |
 | S4 † | 85% in every run | `put` 84 to 100; `get` 84 to 111, but 22 and 35 in two of eight | Missed. [An extent with all replicas on slow disks](following-a-delivery.md#rooflines) |
-| S5 | 2 | 1.14 (1.14) | Met |
+| S5 | 2 | 1.11 (1.13); with `-seed 7`, 1.48 (1.54) | Met |
 | S6 † | 85% | 67 (65) | Missed. [Overhead, ramp and tail](repair-balance.md) allow about 76% in so short a run |
 | S7 † | 1.5 | 5.0 | Missed. CUBIC keeps the queues full, and bare handshakes have 4.2 |
 | S8 | 80; 80; 88% | 46 and 52; no valid run; 64 (53) | Missed, and **`writers` is below the release's 55 and 59**. [A cold start, duplicates and a tail](forty-sites-on-one-machine.md). Runs six times as long were not made |
-| S9 † | 85; 80; 75% | 84; 80; 78 | Missed for `put` |
+| S9 | 85; 80; 75% | 84 (84); 72 (69); 69 (69) | Missed. The reads last only 12 to 18 s, so their start and tail weigh much; not traced |
 | H1 | 0.9 | 1.05: 1,573 over 1,499 MB/s. The worst pair has 0.91 | Met |
 | H2 † | 2; 1.2 | 1.5; 0.8 | Missed. [TLS and three replicas fill the cores](one-host-roofline.md#why-delivery-misses-h2) |
 | H3 | 2.5; 9.5 s/GB | 2.2 (2.4); 11.2 (12.1) | Met for the client. The depots' cost is per byte: tmpfs, AES-GCM and sockets |
@@ -44,13 +44,32 @@ depotfs at aa78ff12 ran beside `disk`, MinIO beside b40f8a01, and SeaweedFS besi
 | MinIO | 40 s | 48.7, 49.4, 49.7 | 47.8, 48.3, 48.2 | |
 | Garage | 30 s | T, T, T at 150 s, with its start | | |
 
-So the main job is 3.5 times as fast as in the first version, and **the release was slower than the first version**, which spread its replicas over a site's depots. The sizes differ, which favors the longer runs:
+So the main job is 3.5 times as fast as in the first version here, but only 2.0 times [on 200 depots](delivery-timeline-final.md). In both, **the release was slower than the first version**, which spread its replicas over a site's depots. The sizes differ, which favors the longer runs:
 the first version would gain a few points at 60 s. MinIO's runs had compared every byte and printed their figures when a timeout of 140 s interrupted their cleanup.
 
 | `disk`, four cores | % of the bound | Slowest small read, s | Slowest renewal, s |
 |---|---|---|---|
 | aa78ff12 | 63.0, 69.0, 69.0 | 1.32, 0.57, 1.08 | 1.60, 0.88, 1.60 |
 | baed4339 | T, T, T at 120 s | | |
+
+## The last build, 90b180f3
+
+Its `deliver` ran alone. Everything else ran beside the three scenarios of `bench/links`, and the release's three `bench/hosts` scenarios ran side by side, with a `-duration` of 15, 9 and 11 s.
+
+| Work | baed4339 | 90b180f3 |
+|---|---|---|
+| `deliver`: `put`; delivery | T at 110 s, 23.9, 27.4; T, 22.4, 22.8 | 85.5, 86.4, 85.1; 81.6, 83.3, 81.8 |
+| Its fullest depot | T, 2.38, 2.49 | 1.10, 1.13, 1.11 |
+| `deliver -seed 7`: `put`; delivery | | 57.1, 62.9, 44.2; 54.7, 62.5, 42.4 |
+| `spread`: `put`; `get` | 14.8, 14.8, 14.8; 55.6, 43.6, 38.4 | 91.0, 90.8, 88.8; 85.8, 93.6, 93.2 |
+| `unequal`: `put`; `get`; at a slow site | 38.9, 38.1, 38.1; 74.0, 70.6, 67.5; 60.3, 68.2, 57.4 | 84.2, 85.2, 83.6; 71.8, 69.0, 74.6; 68.8, 82.4, 69.2 |
+| `bench/catalog -count 300000 ingest`, files/s | 17656, 20574, 20177 | 19637, 20110, 17168 (its cleanup timed out) |
+| `lossy`: `put`; `get`, % of iperf3 | 43, 45, 47; 77, 80, 79 | 43, 34, 39; 75, 82, 76 |
+| `outputs-depots`, delivery, % of iperf3 | 23, 30, 31 | 26, 23, 24 |
+| `site-cache`, link times: one reader; eight | 1.28, 1.21, 1.23; 1.26, 1.23, 1.20 | 1.25, 1.36, 1.41; 1.24, 1.27, 1.24 |
+
+The last three rows shared six cores, and both versions are far below their earlier `put` (75%) and `outputs-depots` (40%), so they were probably starved. The new build also had busier neighbors.
+**It is behind the release in them, and whether that holds with enough cores is open.** On idle cores the release saves into an empty catalog as fast as the new build; its 8,500 files/s were from five shared cores.
 
 ## One machine, forty sites and one link, 76f7067d
 
