@@ -3,7 +3,7 @@
 ## Problem
 
 `client`, `cmd`, `exnode` and `internal` had 125,375 lines without tests and generated code. The goal was the 102,155 of baed4339, with all the features that were added since:
-published outputs, shards, rules, tasks, ageing, accounts, rates, the disk queue and the data path for sites of many hosts. The manual had 27,700 words, against 20,000.
+published outputs, shards, rules, tasks, ageing, accounts, rates, the disk queue and the data path for sites of many hosts. The manual had 27,700 words, against 20,000; it now has 18,600.
 
 ## The source
 
@@ -19,7 +19,7 @@ Seven models each read one area, with the aim of removing 19% of it. They were t
 | Repair, renewal and tasks | 14,013 | 13,838 | [Reconcile](reconcile-packages.md) |
 | Uploads, without `replicate` | 12,812 | 12,635 | [Uploads](one-upload-pipeline.md) |
 
-The counts include each area's fixes. About 700 of the removed lines are only the headers of small files that were joined. **The goal is missed by about 22,000 lines.**
+The counts include each area's fixes. About 700 of the removed lines are only the headers of small files that were joined. The source ends at 124,667 lines, so **the goal is missed by 22,512.**
 
 **The wrong guess** was that the growth of baed4339 came mostly from inferred intent, so that deleting it would pay for the new features. The guessing did go, but its replacement is no smaller:
 staging, parts, shards and runs live in both the catalog and the client. Most judgements that a mechanism must stay come from reading; only the data path's were tested by ablation.

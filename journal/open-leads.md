@@ -112,9 +112,11 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | `put --shard` of one file reaches 6.1 times one host on eight | Uneven shares [do not explain it](shards.md) |
 | A site that has received only from slow writers for a minute keeps that rate for an hour | Only a long upload [probes it](forgetting-a-brief-rate.md) |
 | A depot with a weak link at a followers' site takes 20 s and more for some pulls | [Unequal depots](forty-sites-on-one-machine.md#the-slow-pulls) |
-| The state machine applies small files 10 to 18% more slowly than that of baed4339 (shared cores) | The profile has no single cause. The managers as a whole save over twice as many |
+| The state machine applies small files 10 to 18% more slowly than that of baed4339 (shared cores) | The profile has no single cause. On idle cores, whole managers are level with it |
 | For 2 minutes after the loss of a site, repair is paced as if users were active | The loads that its depots had open [count as transfers](delivery-timeline-final.md) until they time out. The default window starts repair later than that |
 | Delivery by rules takes 1.7 times its limit on 200 depots | [The disks read 114 GB](delivery-timeline-final.md), probably to re-read survivors (not confirmed) |
 | With two sites lost there, the slowest `cat` of 16 KiB took 3 to 19 s | Not traced |
+| On one machine, `get` of many files is 21 to 25% slower than with baed4339 | [Not traced](final-figures.md). The client alone is [no slower](download-cost-per-file.md), so the depots or managers are suspects |
+| Twenty sites that write at once reach 46 to 52%, against 55 to 59% with baed4339 | A stricter limit on a pull's streams gave 57%, but [cost a delivery eight points](forty-sites-on-one-machine.md) |
 | A repair's scans pass over the extents that it has repaired | [Small replicas](repair-of-small-files.md) |
 | A gateway cannot store the MD5 of an object that its user may not write | Each such gateway reads the object again |
