@@ -88,3 +88,9 @@ A model repeated both tests on 0e032b51 for half an hour, at a load average of 1
 |---|---|---|
 | `TestSuspendedPutContinues` | The whole cluster and 8 threads of each process on one core | 0 of 60 runs failed |
 | The clean-up of `TestGuideDeliversARunUnderFaults` | Seeds 0 to 26, without the WAN and the notebook | No clean-up failed. The test itself failed at 7 of the 13 seeds that give each job its own scratch disk: the last `put` exits 6, because no later job writes a crashed job's newest numbered file again |
+
+## A leader that lagged under uneven load
+
+`TestLoadCausesNoElectionDemotionOrRetransmission/apply_backlog` failed in 6 of 91 runs, and in 1 of 89 on 3c72be76. It was a product bug: the leader gave up its leadership because its catalog was behind,
+although all members had the same random load. The lag is sampled once for each target that is reached, so its measure rises to twice the real lag, and 5 s could pass the limit of 10 s.
+That is harmless for a follower, which only refers its clients. A leader's limit is now 20 s. The test then passed 481 times of 481. The cost is that a leader whose apply has stopped is replaced 10 s later.

@@ -6,6 +6,9 @@ const (
 	// A member is catching up from its start, and from a lag of maxApplyLagTicks, until its lag is below caughtUpLagTicks.
 	caughtUpLagTicks = 10
 	maxApplyLagTicks = 200
+	// maxLeaderApplyLagTicks is higher, because a transfer of leadership adds load. The lag is sampled once for each target that
+	// is reached, so its measure rises to twice the real lag, which uneven load alone can take past maxApplyLagTicks.
+	maxLeaderApplyLagTicks = 2 * maxApplyLagTicks
 )
 
 // resetApplyLag makes the lag caughtUpLagTicks, until this member has applied what a peer has.
@@ -30,7 +33,7 @@ func (l *eventLoop) updateCatchUp() {
 	}
 	l.applyLag.recordSyncedIndex(l.tick, l.applied.GetIndex(), targetIndex)
 	switch lagTicks := l.tick - l.applyLag.reachedTick; {
-	case lagTicks >= maxApplyLagTicks:
+	case lagTicks >= maxLeaderApplyLagTicks, lagTicks >= maxApplyLagTicks && !l.isLeader():
 		l.hasCaughtUp = false
 	case lagTicks < caughtUpLagTicks && !l.hasCaughtUp:
 		l.hasCaughtUp = true

@@ -72,6 +72,22 @@ func TestOnlyAMemberThatLagsAnotherIsCatchingUp(t *testing.T) {
 	})
 }
 
+func TestLeaderTransfersItsLeadershipOnlyAfterALongLag(t *testing.T) {
+	runGroupWithRetention(t, 3, 3, 1<<20, func(t *testing.T, group *testGroup) {
+		leader, follower := group.members[0], group.members[1]
+		require.Same(t, leader, group.findLeader())
+		leader.disk.state.applyDelay.Store(int64(100 * time.Millisecond))
+
+		follower.commitConcurrently("15 s", 150, 0)
+		time.Sleep(time.Minute)
+		require.Same(t, leader, group.findLeader())
+
+		follower.commitConcurrently("40 s", 400, 0)
+		time.Sleep(time.Minute)
+		require.NotSame(t, leader, group.findLeader())
+	})
+}
+
 func TestLoadingLeaderTransfersItsLeadership(t *testing.T) {
 	runGroup(t, 3, 3, func(t *testing.T, group *testGroup) {
 		loading := group.findLeader()
