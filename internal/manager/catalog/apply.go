@@ -244,7 +244,12 @@ func (t *transaction) beginCommand(command *pb.Command) error {
 		t.FirstReadDay = exnode.GetDay(t.ProposeTime)
 	}
 	if t.PredatesFormat(5) && command.GetFormat() >= 5 {
-		return t.beginFormat5()
+		if err := t.beginFormat5(); err != nil {
+			return err
+		}
+	}
+	if t.PredatesFormat(6) && command.GetFormat() >= 6 {
+		t.Format, t.CommandFormat = 6, 6 // no row needs a conversion
 	}
 	return nil
 }

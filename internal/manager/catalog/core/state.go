@@ -11,7 +11,7 @@ import (
 )
 
 // FormatVersion identifies the layout of keys and records, and the effect of commands.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // Revision is the log index of a command. Every exNode that the command
 // changes takes it as its version.
