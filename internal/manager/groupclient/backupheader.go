@@ -18,7 +18,7 @@ import (
 // of the catalog. A backup of version 1 is the snapshot alone, and one of version 2 or 3 names no managers.
 const (
 	backupMagic   = "depotfs catalog backup "
-	backupVersion = 5
+	backupVersion = 6
 	// MaxBackupHeaderBytes is the buffer size that ReadBackupHeader needs.
 	MaxBackupHeaderBytes = 1 << 20
 )
@@ -54,7 +54,7 @@ func ReadBackupHeader(source *bufio.Reader) (header BackupHeader, err error) {
 	}
 	fields := strings.Fields(string(line[len(backupMagic):]))
 	switch {
-	case len(fields) > 0 && !slices.Contains([]string{fmt.Sprint(backupVersion), "4", "3", "2"}, fields[0]):
+	case len(fields) > 0 && !slices.Contains([]string{fmt.Sprint(backupVersion), "5", "4", "3", "2"}, fields[0]):
 		return header, fmt.Errorf("backup version is %.20s, expected %d", fields[0], backupVersion)
 	case len(fields) < 3 || len(fields) > 4 || fields[1] != "cluster":
 		return header, fmt.Errorf("backup header %.100q is damaged", line)

@@ -16,7 +16,7 @@ import (
 // a 4-byte CRC-32C of all payloads so far, and a payload of length-prefixed
 // keys and values in key order. An empty chunk ends the snapshot.
 const (
-	snapshotMagic     = "depotfs catalog snapshot 5\n"
+	snapshotMagic     = "depotfs catalog snapshot 6\n"
 	chunkHeaderSize   = 8
 	targetChunkLength = 1 << 20
 	maxChunkLength    = 256 << 20
@@ -25,7 +25,8 @@ const (
 var (
 	// Earlier versions have the same chunks. The state record names the format of their rows.
 	readableMagics = []string{
-		snapshotMagic, "depotfs catalog snapshot 4\n", "depotfs catalog snapshot 3\n", "depotfs catalog snapshot 2\n", "depotfs catalog snapshot 1\n",
+		snapshotMagic, "depotfs catalog snapshot 5\n", "depotfs catalog snapshot 4\n",
+		"depotfs catalog snapshot 3\n", "depotfs catalog snapshot 2\n", "depotfs catalog snapshot 1\n",
 	}
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
