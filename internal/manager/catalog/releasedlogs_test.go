@@ -18,7 +18,7 @@ import (
 // be identical, because managers that are upgraded at different points of a log compare their digests.
 func TestCommandsOfEarlierFormatsHaveTheirReleasedEffect(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"format3", "format4"} {
+	for _, format := range []string{"format3", "format4", "format5"} {
 		t.Run(format, func(t *testing.T) { replayReleasedLogs(t, "testdata/"+format+"-logs.zip") })
 	}
 }
