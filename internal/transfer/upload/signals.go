@@ -2,6 +2,8 @@ package upload
 
 import (
 	"cmp"
+	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +12,17 @@ import (
 )
 
 // This file reads the signals of outputs from the times of their entries. It makes no request.
+
+// temporaryParentPattern matches "a.tmp/b" and "a.temp.17/b", but not "sn.temp300/b".
+var temporaryParentPattern = regexp.MustCompile(`\.te?mp(\.[^/]*)?/`)
+
+func hasTemporaryName(relativePath string) bool {
+	return temporaryPattern.MatchString(path.Base(relativePath))
+}
+
+func hasTemporaryParent(relativePath string) bool {
+	return temporaryParentPattern.MatchString(relativePath)
+}
 
 // runEnd is what the caller has said about the end of the run.
 type runEnd int
@@ -36,6 +49,7 @@ type output struct {
 	// hasArrived means that rootInode has appeared at source since the first scan. A ctime cannot tell such a rename from a chmod.
 	hasArrived bool
 	rootInode  uint64
+	rootSize   int64
 	// sealedWrite is newestWrite as of the last pass that found the output sealed, and waiting for other parts.
 	sealedWrite time.Time
 	// publishedWrite is newestWrite as of the last time that the output equalled the published one.
@@ -92,15 +106,17 @@ type outputTable struct {
 	// hasParts means that the source is one of several parts, and hasScanned that the first scan of a watch has ended.
 	hasParts, hasScanned bool
 
-	bySource map[string]*output
-	groups   map[groupKey]*outputGroup
-	latest   map[seriesKey]*outputGroup // of the rule "next"
+	bySource   map[string]*output
+	groups     map[groupKey]*outputGroup
+	successors successorTable
+	// newestWrite is that of all outputs.
+	newestWrite time.Time
 }
 
 func newOutputTable(rules outputRules, minAge time.Duration) *outputTable {
 	return &outputTable{
 		outputRules: rules, minAge: minAge,
-		bySource: map[string]*output{}, groups: map[groupKey]*outputGroup{}, latest: map[seriesKey]*outputGroup{},
+		bySource: map[string]*output{}, groups: map[groupKey]*outputGroup{}, successors: newSuccessorTable(),
 	}
 }
 
@@ -136,7 +152,7 @@ func (t *outputTable) addOutput(source, name string, rule *outputRule, counter s
 	}
 	t.groups[key].memberCount++
 	t.bySource[source] = &output{source: source, name: name, rule: rule, group: t.groups[key],
-		isTemporary: temporaryPattern.MatchString(source) || rule == restoredRule && t.hasParts} // the other parts never get that name
+		isTemporary: hasTemporaryName(source) || rule == restoredRule && t.hasParts} // the other parts never get that name
 	return t.bySource[source]
 }
 
@@ -149,8 +165,13 @@ func (t *outputTable) removeOutput(o *output) {
 
 // recordEntry takes a version of an entry of o. If that is new, it was changed at changedAt or earlier, by the clock of this host.
 func (t *outputTable) recordEntry(o *output, entry *localsource.Entry, changedAt time.Time) {
-	if inode := entry.GetIdentity().Inode; entry.RelativePath == o.source && inode != o.rootInode {
-		o.hasArrived, o.rootInode = t.hasScanned, inode
+	if inode := entry.GetIdentity().Inode; entry.RelativePath == o.source {
+		if o.rule.signal == signalNext && o.source == o.name && (inode != o.rootInode || entry.Size() < o.rootSize) {
+			t.successors.recordStart(o, entry.WriteTime())
+		}
+		if o.rootSize = entry.Size(); inode != o.rootInode {
+			o.hasArrived, o.rootInode = t.hasScanned, inode
+		}
 	}
 	if entry.ChangeTime().After(o.newestChange) {
 		if o.newestChange = entry.ChangeTime(); changedAt.After(o.group.changedAt) {
@@ -164,9 +185,11 @@ func (t *outputTable) recordEntry(o *output, entry *localsource.Entry, changedAt
 	if o.newestWrite.After(o.group.newestWrite) {
 		o.group.newestWrite = o.newestWrite
 	}
-	series := o.group.key.seriesKey
-	if o.rule.signal == signalNext && (t.latest[series] == nil || compareGroups(o.group, t.latest[series]) >= 0) {
-		t.latest[series] = o.group
+	if o.newestWrite.After(t.newestWrite) {
+		t.newestWrite = o.newestWrite
+	}
+	if o.rule.signal == signalNext {
+		t.successors.recordWrite(o.group)
 	}
 }
 
@@ -201,8 +224,7 @@ func (t *outputTable) isUntouched(o *output) bool {
 
 // hasSuccessor reports whether the signal "next" lacks only the minimum age.
 func (t *outputTable) hasSuccessor(o *output) bool {
-	latest := t.latest[o.group.key.seriesKey]
-	return latest != nil && latest.key != o.group.key && compareGroups(latest, o.group) > 0 && t.isFromAttempt(o)
+	return o.rule.signal == signalNext && t.successors.hasSuccessor(o) && t.isFromAttempt(o)
 }
 
 func (t *outputTable) isComplete(o *output, end runEnd) bool {
@@ -216,14 +238,18 @@ func (t *outputTable) isComplete(o *output, end runEnd) bool {
 		return isQuiet || !o.hasLostFile
 	case t.isLeftover(o) && (end != runSucceeded || o.oldestWrite.Before(t.previousStart)):
 		return false // the job may still write it again, or the other parts may be of another attempt
+	case end != runSucceeded && hasTemporaryParent(o.source):
+		return false // the job may still rename that directory
 	}
+	// A job that has written on after a deletion, and has not failed for minAge, was not killed while it deleted the output.
+	mayBeHalfDeleted := o.hasLostFile && (end != runGoesOn || !isQuiet || t.newestWrite.Before(o.newestChange))
 	switch o.rule.signal {
 	case signalRename:
-		return !o.hasLostFile
+		return !mayBeHalfDeleted
 	case signalMarker:
 		return !o.markerWrite.IsZero() && !o.markerWrite.Before(o.newestChange)
 	case signalNext:
-		return isQuiet && t.hasSuccessor(o)
+		return isQuiet && t.hasSuccessor(o) && !mayBeHalfDeleted
 	default:
 		return isQuiet && o.rule.signal == signalAge
 	}

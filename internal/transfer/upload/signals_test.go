@@ -55,7 +55,22 @@ func listCompleteOutputs(p *pipeline, end runEnd) (names []string) {
 	return names
 }
 
-// In each case the files are written in order, and the attempt begins at "|".
+// applyWrite appends to the file NAME, creates the directory "NAME/", or does what "NAME:truncate" or "NAME:remove" says.
+func applyWrite(t *testing.T, directory, write string) {
+	name, action, _ := strings.Cut(directory+"/"+write, ":")
+	require.NoError(t, os.MkdirAll(path.Dir(name), 0o755))
+	switch {
+	case action == "truncate":
+		require.NoError(t, os.Truncate(name, 0))
+	case action == "remove": // it keeps the inode in use
+		require.NoError(t, os.Rename(name, t.TempDir()+"/removed"))
+	case !strings.HasSuffix(name, "/"):
+		content, _ := os.ReadFile(name)
+		require.NoError(t, os.WriteFile(name, append(content, write...), 0o644))
+	}
+}
+
+// In each case the writes are made in order, each is followed by a survey, and the attempt begins at "|".
 func TestSignalsCompleteOutputs(t *testing.T) {
 	for _, test := range []struct {
 		flag, writes string
@@ -67,25 +82,53 @@ func TestSignalsCompleteOutputs(t *testing.T) {
 		{"marker:c#", "c1/a c1.done | c2.done c2/a c3/a c3.done c3/b c4/a c4.done c5", runGoesOn, "c1 c4"},
 		{"marker:c#", "c1/a | c2/a", runSucceeded, "c2"},
 		{"next:r*.#", "| r0.1 r1.1 r0.2 other/r0.3", runGoesOn, "r0.1 r1.1"},
-		{"next:r*.#", "| r0.1 r0.2 r1.1", runGoesOn, "r0.2"},
-		{"next:c#", "| c0 c1 c0", runGoesOn, "c1"},
+		{"next:r*.#", "| r0.1 r0.2 r1.1", runGoesOn, ""},
+		{"next:c#", "| c0 c1 c0", runGoesOn, ""},
+		{"next:c#", "| c0 c1 c0:truncate", runGoesOn, "c1"},
+		{"next:c#", "| c0/a c1/a c0:remove c0/a", runGoesOn, "c1"},
+		{"next:c#", "| c1 c2 c3 c1", runFailed, "c2"},
+		{"next:c#.*", "| c1.h5 c2.h5 c1.png c1.png:truncate", runFailed, ""},
+		{"next:c#", "| c1/a c2/Level_0/", runFailed, ""},
+		{"next:c#", "c3/a | c1/a c2/Level_0/", runFailed, ""},
+		{"next:c#", "| c1/ c2/a", runFailed, "c1"},
+		{"rename:plt*", "| sn.temp300/plt1 a.tmp/plt1 a.temp.7/plt1", runGoesOn, "sn.temp300/plt1"},
+		{"rename:plt*", "| a.tmp/plt1 a.tmp/plt2.tmp", runSucceeded, "a.tmp/plt1"},
 		{"next:c#", "c1 c2 c3/old | c3/new c4 c5", runGoesOn, "c4"},
 		{"next:c#", "c1 c2 c3/old | c2 c3/new c4", runSucceeded, "c2 c4"},
 		{"next:c#", "c1 c2 |", runIsComplete, "c1 c2"},
 	} {
-		directory, start := t.TempDir(), time.Time{}
-		for name := range strings.FieldsSeq(test.writes) {
-			if time.Sleep(25 * time.Millisecond); name == "|" {
-				start = time.Now()
-			} else {
-				require.NoError(t, errors.Join(os.MkdirAll(path.Dir(directory+"/"+name), 0o755), os.WriteFile(directory+"/"+name, []byte(name), 0o644)))
-			}
-		}
+		directory := t.TempDir()
 		state, err := newPut([]string{directory}, Destination{}, Options{Outputs: []string{test.flag}, Watch: &WatchOptions{}})
 		require.NoError(t, err)
 		p := &pipeline{put: state, operation: &operation{}}
-		p.outputs.attemptStart = start
+		for write := range strings.FieldsSeq(test.writes) {
+			if time.Sleep(25 * time.Millisecond); write == "|" {
+				p.outputs.attemptStart = time.Now()
+			} else {
+				applyWrite(t, directory, write)
+				listCompleteOutputs(p, runGoesOn)
+			}
+		}
 		require.ElementsMatch(t, strings.Fields(test.expected), listCompleteOutputs(p, test.end), "%+v", test)
+	}
+}
+
+func TestDeletionDelaysAnOutputUntilTheJobWritesOn(t *testing.T) {
+	for _, flag := range []string{"rename:c#", "next:c#"} {
+		directory := t.TempDir()
+		state, err := newPut([]string{directory}, Destination{}, Options{Outputs: []string{flag}, Watch: &WatchOptions{}})
+		require.NoError(t, err)
+		p := &pipeline{put: state, operation: &operation{}}
+		for _, write := range []string{"c1/data", "c1/lock", "c2/data", "c1/lock:remove"} {
+			time.Sleep(25 * time.Millisecond) // more than a tick of the file system's clock
+			applyWrite(t, directory, write)
+			listCompleteOutputs(p, runGoesOn)
+		}
+		p.outputs.bySource["c1"].hasLostFile = true
+		require.NotContains(t, listCompleteOutputs(p, runGoesOn), "c1")
+		applyWrite(t, directory, "c3/data")
+		require.Contains(t, listCompleteOutputs(p, runGoesOn), "c1")
+		require.NotContains(t, listCompleteOutputs(p, runFailed), "c1")
 	}
 }
 

@@ -100,7 +100,7 @@ func (w *watch) isLeftToLaterStage(relativePath string, o *output) bool {
 		return relativePath != "" && temporaryPattern.MatchString(relativePath)
 	}
 	_, isSealed := w.sealedPaths[o.name]
-	return temporaryPattern.MatchString(o.name) || (isSealed || w.outputs.isLeftover(o)) && !o.mustStage
+	return hasTemporaryName(o.name) || hasTemporaryParent(o.name) || (isSealed || w.outputs.isLeftover(o)) && !o.mustStage
 }
 
 // isLeftToOtherShards takes a file of o, which may be nil.
