@@ -1788,9 +1788,10 @@ func (x *ExpireFilesCommand) GetOutputs() []*ExpireFilesCommand_Output {
 
 // PurgeTrashCommand purges one batch of the oldest items: the expired ones, and more until their files have this many bytes.
 type PurgeTrashCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"` // items to purge besides, unless they have left the trash
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Bytes         int64                       `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Ids           []uint64                    `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"` // items to purge besides, unless they have left the trash
+	Shortage      *PurgeTrashCommand_Shortage `protobuf:"bytes,3,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1835,6 +1836,13 @@ func (x *PurgeTrashCommand) GetBytes() int64 {
 func (x *PurgeTrashCommand) GetIds() []uint64 {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *PurgeTrashCommand) GetShortage() *PurgeTrashCommand_Shortage {
+	if x != nil {
+		return x.Shortage
 	}
 	return nil
 }
@@ -1984,7 +1992,8 @@ func (x *DequeueFreesCommand) GetOrphanBatches() []*DequeueFreesCommand_Batch {
 // ClusterSpace is the proposer's estimate of the space for new replicas.
 type ClusterSpace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sites         []*ClusterSpace_Site   `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"` // totals of the depots that accept new replicas
+	Sites         []*ClusterSpace_Site   `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`                                 // totals of the depots that accept new replicas
+	NeedsRepair   bool                   `protobuf:"varint,2,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"` // a depot that lists replicas is left out of sites
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2024,6 +2033,13 @@ func (x *ClusterSpace) GetSites() []*ClusterSpace_Site {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *ClusterSpace) GetNeedsRepair() bool {
+	if x != nil {
+		return x.NeedsRepair
+	}
+	return false
 }
 
 // Format1Space is the ClusterSpace of a command of format 1.
@@ -4426,6 +4442,69 @@ func (x *ExpireFilesCommand_Output) GetLastExpiryTime() int64 {
 	return 0
 }
 
+// The shortage that ids relieve. If it has ended, the command is rejected with ABORTED.
+type PurgeTrashCommand_Shortage struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MissingBytes int64                  `protobuf:"varint,1,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
+	// It has ended if the replicas of all files, the trash and the reservations take
+	// missing_bytes less than demand_bytes, or if more depots than depot_count are not draining.
+	DemandBytes   int64  `protobuf:"varint,2,opt,name=demand_bytes,json=demandBytes,proto3" json:"demand_bytes,omitempty"`
+	DepotCount    uint32 `protobuf:"varint,3,opt,name=depot_count,json=depotCount,proto3" json:"depot_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeTrashCommand_Shortage) Reset() {
+	*x = PurgeTrashCommand_Shortage{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeTrashCommand_Shortage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeTrashCommand_Shortage) ProtoMessage() {}
+
+func (x *PurgeTrashCommand_Shortage) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeTrashCommand_Shortage.ProtoReflect.Descriptor instead.
+func (*PurgeTrashCommand_Shortage) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *PurgeTrashCommand_Shortage) GetMissingBytes() int64 {
+	if x != nil {
+		return x.MissingBytes
+	}
+	return 0
+}
+
+func (x *PurgeTrashCommand_Shortage) GetDemandBytes() int64 {
+	if x != nil {
+		return x.DemandBytes
+	}
+	return 0
+}
+
+func (x *PurgeTrashCommand_Shortage) GetDepotCount() uint32 {
+	if x != nil {
+		return x.DepotCount
+	}
+	return 0
+}
+
 type DequeueFreesCommand_Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DepotNumber   uint32                 `protobuf:"varint,1,opt,name=depot_number,json=depotNumber,proto3" json:"depot_number,omitempty"`
@@ -4436,7 +4515,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4448,7 +4527,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4499,7 +4578,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4511,7 +4590,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4681,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4693,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4668,7 +4747,7 @@ type RecordHeartbeatsCommand_Heartbeat struct {
 
 func (x *RecordHeartbeatsCommand_Heartbeat) Reset() {
 	*x = RecordHeartbeatsCommand_Heartbeat{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4759,7 @@ func (x *RecordHeartbeatsCommand_Heartbeat) String() string {
 func (*RecordHeartbeatsCommand_Heartbeat) ProtoMessage() {}
 
 func (x *RecordHeartbeatsCommand_Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4804,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4816,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4891,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4824,7 +4903,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +4944,7 @@ type Summary_Group struct {
 
 func (x *Summary_Group) Reset() {
 	*x = Summary_Group{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +4956,7 @@ func (x *Summary_Group) String() string {
 func (*Summary_Group) ProtoMessage() {}
 
 func (x *Summary_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5058,10 +5137,16 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x06Output\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
-	"\x10last_expiry_time\x18\x03 \x01(\x03R\x0elastExpiryTime\";\n" +
+	"\x10last_expiry_time\x18\x03 \x01(\x03R\x0elastExpiryTime\"\xf4\x01\n" +
 	"\x11PurgeTrashCommand\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"<\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12B\n" +
+	"\bshortage\x18\x03 \x01(\v2&.depotfs.v1.PurgeTrashCommand.ShortageR\bshortage\x1as\n" +
+	"\bShortage\x12#\n" +
+	"\rmissing_bytes\x18\x01 \x01(\x03R\fmissingBytes\x12!\n" +
+	"\fdemand_bytes\x18\x02 \x01(\x03R\vdemandBytes\x12\x1f\n" +
+	"\vdepot_count\x18\x03 \x01(\rR\n" +
+	"depotCount\"<\n" +
 	"\x10PurgeTrashResult\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\x17\n" +
@@ -5071,9 +5156,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0eorphan_batches\x18\x02 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\rorphanBatches\x1aF\n" +
 	"\x05Batch\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x9a\x03\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xbd\x03\n" +
 	"\fClusterSpace\x123\n" +
-	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.ClusterSpace.SiteR\x05sites\x1a\xd4\x02\n" +
+	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.ClusterSpace.SiteR\x05sites\x12!\n" +
+	"\fneeds_repair\x18\x02 \x01(\bR\vneedsRepair\x1a\xd4\x02\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1d\n" +
 	"\n" +
@@ -5362,7 +5448,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                           // 0: depotfs.v1.Command
 	(*CommandResult)(nil),                     // 1: depotfs.v1.CommandResult
@@ -5404,94 +5490,95 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*RestoredPartRecord)(nil),                // 37: depotfs.v1.RestoredPartRecord
 	(*SetAuditBacklogsCommand_Backlog)(nil),   // 38: depotfs.v1.SetAuditBacklogsCommand.Backlog
 	(*ExpireFilesCommand_Output)(nil),         // 39: depotfs.v1.ExpireFilesCommand.Output
-	(*DequeueFreesCommand_Batch)(nil),         // 40: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),                 // 41: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),                 // 42: depotfs.v1.Format1Space.Site
-	(*RecordHeartbeatsCommand_Heartbeat)(nil), // 43: depotfs.v1.RecordHeartbeatsCommand.Heartbeat
-	(*Summary_User)(nil),                      // 44: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),                     // 45: depotfs.v1.Summary.Marks
-	(*Summary_Group)(nil),                     // 46: depotfs.v1.Summary.Group
-	(*Settings)(nil),                          // 47: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),              // 48: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),                       // 49: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),                     // 50: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),               // 51: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),               // 52: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),               // 53: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),                 // 54: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),                 // 55: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),                // 56: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),               // 57: depotfs.v1.AbortUploadsRequest
-	(*FinishRunRequest)(nil),                  // 58: depotfs.v1.FinishRunRequest
-	(*MarkReplicasCommand)(nil),               // 59: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),                // 60: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),             // 61: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),               // 62: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),            // 63: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),                // 64: depotfs.v1.SetDrainingRequest
-	(*StartTaskRequest)(nil),                  // 65: depotfs.v1.StartTaskRequest
-	(*CancelTaskRequest)(nil),                 // 66: depotfs.v1.CancelTaskRequest
-	(*AdvanceTaskCommand)(nil),                // 67: depotfs.v1.AdvanceTaskCommand
-	(*UpdateTaskCommand)(nil),                 // 68: depotfs.v1.UpdateTaskCommand
-	(*AddRuleRequest)(nil),                    // 69: depotfs.v1.AddRuleRequest
-	(*RemoveRuleRequest)(nil),                 // 70: depotfs.v1.RemoveRuleRequest
-	(*Principal)(nil),                         // 71: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),                // 72: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                     // 73: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),            // 74: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                   // 75: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),            // 76: depotfs.v1.ChangeUserGroupRequest
-	(*ConfigureUserGroupRequest)(nil),         // 77: depotfs.v1.ConfigureUserGroupRequest
-	(*RecordReadsCommand)(nil),                // 78: depotfs.v1.RecordReadsCommand
-	(*ReleaseHoldRequest)(nil),                // 79: depotfs.v1.ReleaseHoldRequest
-	(*RecordBackupRequest)(nil),               // 80: depotfs.v1.RecordBackupRequest
-	(*FinishRestoreRequest)(nil),              // 81: depotfs.v1.FinishRestoreRequest
-	(*ReleasePathsRequest)(nil),               // 82: depotfs.v1.ReleasePathsRequest
-	(*ConfirmModesRequest)(nil),               // 83: depotfs.v1.ConfirmModesRequest
-	(*RepeatRevocationsCommand)(nil),          // 84: depotfs.v1.RepeatRevocationsCommand
-	(*MakeDirectoryResponse)(nil),             // 85: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                      // 86: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                    // 87: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),              // 88: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),              // 89: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),              // 90: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),                // 91: depotfs.v1.EmptyTrashResponse
-	(*FinishRestoreResponse)(nil),             // 92: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsResponse)(nil),              // 93: depotfs.v1.ReleasePathsResponse
-	(*OpenUploadResponse)(nil),                // 94: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),                 // 95: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),               // 96: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),              // 97: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),                 // 98: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),              // 99: depotfs.v1.ChangePolicyResponse
-	(*RuleInfo)(nil),                          // 100: depotfs.v1.RuleInfo
-	(*RemoveRuleResponse)(nil),                // 101: depotfs.v1.RemoveRuleResponse
-	(*OpenUploadRequest)(nil),                 // 102: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),               // 103: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                       // 104: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                        // 105: depotfs.v1.FileUpdate
-	(*Confirmation)(nil),                      // 106: depotfs.v1.Confirmation
-	(*UploadCompletion)(nil),                  // 107: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),                // 108: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                            // 109: depotfs.v1.Demand
-	(*Depot)(nil),                             // 110: depotfs.v1.Depot
-	(*Attributes)(nil),                        // 111: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                      // 112: depotfs.v1.OutputRecord
-	(*PartFailure)(nil),                       // 113: depotfs.v1.PartFailure
-	(*Policy)(nil),                            // 114: depotfs.v1.Policy
-	(*Checksums)(nil),                         // 115: depotfs.v1.Checksums
-	(*Piece)(nil),                             // 116: depotfs.v1.Piece
-	(*RulePin)(nil),                           // 117: depotfs.v1.RulePin
-	(UploadKind)(0),                           // 118: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                    // 119: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                         // 120: depotfs.v1.UploadRun
-	(*Shard)(nil),                             // 121: depotfs.v1.Shard
-	(*TreeRestore)(nil),                       // 122: depotfs.v1.TreeRestore
+	(*PurgeTrashCommand_Shortage)(nil),        // 40: depotfs.v1.PurgeTrashCommand.Shortage
+	(*DequeueFreesCommand_Batch)(nil),         // 41: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),                 // 42: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),                 // 43: depotfs.v1.Format1Space.Site
+	(*RecordHeartbeatsCommand_Heartbeat)(nil), // 44: depotfs.v1.RecordHeartbeatsCommand.Heartbeat
+	(*Summary_User)(nil),                      // 45: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),                     // 46: depotfs.v1.Summary.Marks
+	(*Summary_Group)(nil),                     // 47: depotfs.v1.Summary.Group
+	(*Settings)(nil),                          // 48: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),              // 49: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),                       // 50: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),                     // 51: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),               // 52: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),               // 53: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),               // 54: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),                 // 55: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),                 // 56: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),                // 57: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),               // 58: depotfs.v1.AbortUploadsRequest
+	(*FinishRunRequest)(nil),                  // 59: depotfs.v1.FinishRunRequest
+	(*MarkReplicasCommand)(nil),               // 60: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),                // 61: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),             // 62: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),               // 63: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),            // 64: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),                // 65: depotfs.v1.SetDrainingRequest
+	(*StartTaskRequest)(nil),                  // 66: depotfs.v1.StartTaskRequest
+	(*CancelTaskRequest)(nil),                 // 67: depotfs.v1.CancelTaskRequest
+	(*AdvanceTaskCommand)(nil),                // 68: depotfs.v1.AdvanceTaskCommand
+	(*UpdateTaskCommand)(nil),                 // 69: depotfs.v1.UpdateTaskCommand
+	(*AddRuleRequest)(nil),                    // 70: depotfs.v1.AddRuleRequest
+	(*RemoveRuleRequest)(nil),                 // 71: depotfs.v1.RemoveRuleRequest
+	(*Principal)(nil),                         // 72: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),                // 73: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                     // 74: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),            // 75: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                   // 76: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),            // 77: depotfs.v1.ChangeUserGroupRequest
+	(*ConfigureUserGroupRequest)(nil),         // 78: depotfs.v1.ConfigureUserGroupRequest
+	(*RecordReadsCommand)(nil),                // 79: depotfs.v1.RecordReadsCommand
+	(*ReleaseHoldRequest)(nil),                // 80: depotfs.v1.ReleaseHoldRequest
+	(*RecordBackupRequest)(nil),               // 81: depotfs.v1.RecordBackupRequest
+	(*FinishRestoreRequest)(nil),              // 82: depotfs.v1.FinishRestoreRequest
+	(*ReleasePathsRequest)(nil),               // 83: depotfs.v1.ReleasePathsRequest
+	(*ConfirmModesRequest)(nil),               // 84: depotfs.v1.ConfirmModesRequest
+	(*RepeatRevocationsCommand)(nil),          // 85: depotfs.v1.RepeatRevocationsCommand
+	(*MakeDirectoryResponse)(nil),             // 86: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                      // 87: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                    // 88: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),              // 89: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),              // 90: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),              // 91: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),                // 92: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),             // 93: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),              // 94: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),                // 95: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),                 // 96: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),               // 97: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),              // 98: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),                 // 99: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),              // 100: depotfs.v1.ChangePolicyResponse
+	(*RuleInfo)(nil),                          // 101: depotfs.v1.RuleInfo
+	(*RemoveRuleResponse)(nil),                // 102: depotfs.v1.RemoveRuleResponse
+	(*OpenUploadRequest)(nil),                 // 103: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),               // 104: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                       // 105: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                        // 106: depotfs.v1.FileUpdate
+	(*Confirmation)(nil),                      // 107: depotfs.v1.Confirmation
+	(*UploadCompletion)(nil),                  // 108: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),                // 109: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                            // 110: depotfs.v1.Demand
+	(*Depot)(nil),                             // 111: depotfs.v1.Depot
+	(*Attributes)(nil),                        // 112: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                      // 113: depotfs.v1.OutputRecord
+	(*PartFailure)(nil),                       // 114: depotfs.v1.PartFailure
+	(*Policy)(nil),                            // 115: depotfs.v1.Policy
+	(*Checksums)(nil),                         // 116: depotfs.v1.Checksums
+	(*Piece)(nil),                             // 117: depotfs.v1.Piece
+	(*RulePin)(nil),                           // 118: depotfs.v1.RulePin
+	(UploadKind)(0),                           // 119: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                    // 120: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                         // 121: depotfs.v1.UploadRun
+	(*Shard)(nil),                             // 122: depotfs.v1.Shard
+	(*TreeRestore)(nil),                       // 123: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	14,  // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	47,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	48,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,   // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,   // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	7,   // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -5499,127 +5586,128 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	9,   // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	10,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	12,  // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	48,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	49,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	50,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	51,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	52,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	53,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	54,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	55,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	49,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	50,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	51,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	52,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	53,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	54,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	55,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	56,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	16,  // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	17,  // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
 	19,  // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	56,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	57,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	20,  // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	57,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	58,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
+	58,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	59,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
 	18,  // 25: depotfs.v1.Command.record_heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand
-	59,  // 26: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	60,  // 27: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	61,  // 28: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	62,  // 29: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	63,  // 30: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	64,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	60,  // 26: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	61,  // 27: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	62,  // 28: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	63,  // 29: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	64,  // 30: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	65,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,   // 32: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
 	6,   // 33: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
-	65,  // 34: depotfs.v1.Command.start_task:type_name -> depotfs.v1.StartTaskRequest
-	66,  // 35: depotfs.v1.Command.cancel_task:type_name -> depotfs.v1.CancelTaskRequest
-	67,  // 36: depotfs.v1.Command.advance_task:type_name -> depotfs.v1.AdvanceTaskCommand
-	68,  // 37: depotfs.v1.Command.update_task:type_name -> depotfs.v1.UpdateTaskCommand
-	69,  // 38: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
-	70,  // 39: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
-	71,  // 40: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	72,  // 41: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	73,  // 42: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	74,  // 43: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	75,  // 44: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	76,  // 45: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	77,  // 46: depotfs.v1.Command.configure_user_group:type_name -> depotfs.v1.ConfigureUserGroupRequest
-	78,  // 47: depotfs.v1.Command.record_reads:type_name -> depotfs.v1.RecordReadsCommand
-	79,  // 48: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	80,  // 49: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
-	81,  // 50: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
-	82,  // 51: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
-	83,  // 52: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
-	84,  // 53: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
+	66,  // 34: depotfs.v1.Command.start_task:type_name -> depotfs.v1.StartTaskRequest
+	67,  // 35: depotfs.v1.Command.cancel_task:type_name -> depotfs.v1.CancelTaskRequest
+	68,  // 36: depotfs.v1.Command.advance_task:type_name -> depotfs.v1.AdvanceTaskCommand
+	69,  // 37: depotfs.v1.Command.update_task:type_name -> depotfs.v1.UpdateTaskCommand
+	70,  // 38: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
+	71,  // 39: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
+	72,  // 40: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	73,  // 41: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	74,  // 42: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	75,  // 43: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	76,  // 44: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	77,  // 45: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	78,  // 46: depotfs.v1.Command.configure_user_group:type_name -> depotfs.v1.ConfigureUserGroupRequest
+	79,  // 47: depotfs.v1.Command.record_reads:type_name -> depotfs.v1.RecordReadsCommand
+	80,  // 48: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	81,  // 49: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
+	82,  // 50: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
+	83,  // 51: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
+	84,  // 52: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
+	85,  // 53: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
 	8,   // 54: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
 	11,  // 55: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	85,  // 56: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	86,  // 57: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	87,  // 58: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	88,  // 59: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	89,  // 60: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	90,  // 61: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	91,  // 62: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	92,  // 63: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
-	93,  // 64: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
-	94,  // 65: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	95,  // 66: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	96,  // 67: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	97,  // 68: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	98,  // 69: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	99,  // 70: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	100, // 71: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
-	101, // 72: depotfs.v1.CommandResult.remove_rule:type_name -> depotfs.v1.RemoveRuleResponse
-	71,  // 73: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	86,  // 56: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	87,  // 57: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	88,  // 58: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	89,  // 59: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	90,  // 60: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	91,  // 61: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	92,  // 62: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	93,  // 63: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	94,  // 64: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	95,  // 65: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	96,  // 66: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	97,  // 67: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	98,  // 68: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	99,  // 69: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	100, // 70: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	101, // 71: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
+	102, // 72: depotfs.v1.CommandResult.remove_rule:type_name -> depotfs.v1.RemoveRuleResponse
+	72,  // 73: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
 	24,  // 74: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
 	38,  // 75: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
 	39,  // 76: depotfs.v1.ExpireFilesCommand.outputs:type_name -> depotfs.v1.ExpireFilesCommand.Output
-	40,  // 77: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	40,  // 78: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	41,  // 79: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	42,  // 80: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	102, // 81: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	15,  // 82: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	103, // 83: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	15,  // 84: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	43,  // 85: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
-	104, // 86: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	105, // 87: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	106, // 88: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	107, // 89: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	108, // 90: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	106, // 91: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	47,  // 92: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	22,  // 93: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	109, // 94: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	109, // 95: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	110, // 96: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	111, // 97: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	112, // 98: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
-	28,  // 99: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	27,  // 100: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	44,  // 101: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	46,  // 102: depotfs.v1.Summary.groups:type_name -> depotfs.v1.Summary.Group
-	109, // 103: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	45,  // 104: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	33,  // 105: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	31,  // 106: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	29,  // 107: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	25,  // 108: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	30,  // 109: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	113, // 110: depotfs.v1.TombstoneRecord.part_failure:type_name -> depotfs.v1.PartFailure
-	114, // 111: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	115, // 112: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23,  // 113: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	116, // 114: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
-	117, // 115: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
-	104, // 116: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	114, // 117: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	118, // 118: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	119, // 119: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 120: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	120, // 121: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	121, // 122: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
-	122, // 123: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	104, // 124: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
-	119, // 125: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
-	126, // [126:126] is the sub-list for method output_type
-	126, // [126:126] is the sub-list for method input_type
-	126, // [126:126] is the sub-list for extension type_name
-	126, // [126:126] is the sub-list for extension extendee
-	0,   // [0:126] is the sub-list for field type_name
+	40,  // 77: depotfs.v1.PurgeTrashCommand.shortage:type_name -> depotfs.v1.PurgeTrashCommand.Shortage
+	41,  // 78: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	41,  // 79: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	42,  // 80: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	43,  // 81: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	103, // 82: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	15,  // 83: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	104, // 84: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	15,  // 85: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	44,  // 86: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
+	105, // 87: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	106, // 88: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	107, // 89: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	108, // 90: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	109, // 91: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	107, // 92: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	48,  // 93: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22,  // 94: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	110, // 95: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	110, // 96: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	111, // 97: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	112, // 98: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	113, // 99: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	28,  // 100: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27,  // 101: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	45,  // 102: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	47,  // 103: depotfs.v1.Summary.groups:type_name -> depotfs.v1.Summary.Group
+	110, // 104: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	46,  // 105: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	33,  // 106: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31,  // 107: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29,  // 108: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25,  // 109: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30,  // 110: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	114, // 111: depotfs.v1.TombstoneRecord.part_failure:type_name -> depotfs.v1.PartFailure
+	115, // 112: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	116, // 113: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 114: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	117, // 115: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
+	118, // 116: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
+	105, // 117: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	115, // 118: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	119, // 119: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	120, // 120: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 121: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	121, // 122: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	122, // 123: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
+	123, // 124: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	105, // 125: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
+	120, // 126: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -5716,14 +5804,14 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_Enroll)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
-	file_depotfs_v1_catalog_proto_msgTypes[42].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
