@@ -25,7 +25,7 @@ func (t *task) isBulk() bool {
 // getCacheSources lets only bulk reads use peers, since a short read must not wait for a tracker.
 // It omits the replicas at the reader's site, which the reader has found slow or unusable.
 func (t *task) getCacheSources(site exnode.Site) wire.CacheSources {
-	replicas := slices.DeleteFunc(slices.Clone(t.Extent.Replicas), func(replica exnode.Replica) bool { return replica.Depot.Site == site })
+	replicas := slices.DeleteFunc(slices.Clone(t.listEligibleReplicas(site)), func(replica exnode.Replica) bool { return replica.Depot.Site == site })
 	return wire.CacheSources{Replicas: replicas, AvoidedSites: t.AvoidedSites, UsesPeers: t.isBulk()}
 }
 

@@ -102,7 +102,7 @@ type Range struct {
 	// OnBlock, if Buffer is nil, receives each block of the Length bytes at Offset, which must be whole blocks.
 	OnBlock BlockFunc
 	Length  int64
-	// AvoidedSites are used only if no replica at another site is usable.
+	// AvoidedSites are used only if no replica at another site is usable, and with IsUnlisted only if there is none.
 	AvoidedSites []exnode.Site
 	// AnnouncedCache, if set, is the cache that these bytes fill. It becomes a source for the caches
 	// that load the extent later, and those that began earlier become sources for this range.

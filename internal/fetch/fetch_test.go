@@ -480,3 +480,19 @@ func TestSlowJobsThatShareSourcesGetNoFurtherStreams(t *testing.T) {
 		jobs.Wait()
 	})
 }
+
+func TestLateRequestForAnUnlistedExtentDoesNotMoveToAnAvoidedSite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		extent := f.StoreExtent(0, f.data[:100], f.Depots[1:3]...)
+		f.extent = extent
+		f.SetBehavior(fetchtest.Behavior{Latency: 3 * time.Second}, f.Depots[2])
+		for expectedRequestCount, replicaCount := range []int{2, 1} {
+			extent.Replicas = extent.Replicas[:replicaCount]
+			requested := &Range{Extent: extent, Buffer: make([]byte, 100), AvoidedSites: []exnode.Site{"site-1"}, IsUnlisted: true}
+			require.Len(t, (&task{Range: *requested, origin: requested}).getCacheSources("site-0").Replicas, 1)
+			f.fetcher.Fetch(t.Context(), []*Range{requested})
+			require.NoError(t, requested.Err)
+			require.Equal(t, expectedRequestCount, f.GetTraffic(f.Depots[1]).RequestCount, "of %d replicas", replicaCount)
+		}
+	})
+}

@@ -44,9 +44,23 @@ func newCacheSource(kind sourceKind, cache exnode.Depot, extent exnode.Extent) s
 	return source{exnode.Replica{Depot: cache, ReadKey: slices.MinFunc(extent.Replicas, compareReadKeys).ReadKey}, kind}
 }
 
+// listEligibleReplicas omits the avoided sites of an unlisted extent, if it has others. Those still pull it from
+// there, so a reader that left them for being late would make them later.
+func (t *task) listEligibleReplicas(readerSite exnode.Site) []exnode.Replica {
+	isAvoided := func(replica exnode.Replica) bool {
+		return replica.Depot.Site != readerSite && slices.Contains(t.AvoidedSites, replica.Depot.Site)
+	}
+	if t.IsUnlisted {
+		if others := slices.DeleteFunc(slices.Clone(t.Extent.Replicas), isAvoided); len(others) > 0 {
+			return others
+		}
+	}
+	return t.Extent.Replicas
+}
+
 // listUntriedReplicas omits those that are being read, have failed, or have timed out during the operation.
 func (j *job) listUntriedReplicas(t *task, now time.Time) (sources []source) {
-	for _, replica := range t.Extent.Replicas {
+	for _, replica := range t.listEligibleReplicas(j.config.Site) {
 		if candidate := (source{replica, kindReplica}); t.findRequest(candidate) == nil && !j.hasTimedOutSince(replica.Depot, j.operation.startedAt, now) {
 			sources = append(sources, candidate)
 		}

@@ -35,6 +35,8 @@ type batch struct {
 	failureCount, lateCount, failedPullCount int
 	// suspectSources are the depots from which a pull was late.
 	suspectSources []exnode.DepotID
+	// isDeferred means that it gets only its first replica, until older batches have crossed the writer's link.
+	isDeferred bool
 	// idleTime is the time without any moving byte since storedBytes last rose.
 	idleTime time.Duration
 	// ignoresQueues means that its remaining offers have no MaxQueuedBytes.
@@ -124,6 +126,11 @@ func (b *batch) isPushing() bool {
 
 func (b *batch) hasData() bool { return b.extents[0].Data != nil }
 
+// needsWriterLink reports whether b has a place to go, and has yet to leave the writer's site.
+func (b *batch) needsWriterLink() bool {
+	return b.hasData() && b.sentBytes < b.byteCount && b.blockedErr == nil
+}
+
 // listSites returns the sites that have a replica or are expected to get one.
 func (b *batch) listSites() []exnode.Site {
 	sites := slices.Clone(b.extents[0].Sites)
@@ -149,6 +156,16 @@ func (b *batch) cancelHops() {
 	for _, h := range b.hops {
 		h.cancel()
 	}
+}
+
+// deferHops cancels the hops that cross the writer's link. It forgets their failures, which a full link explains.
+func (b *batch) deferHops() {
+	for _, h := range b.hops {
+		if !h.isLocal {
+			h.cancel()
+		}
+	}
+	b.failedPullCount, b.suspectSources = 0, nil
 }
 
 // cancelDownstream cancels the hops that depend on upstream.
@@ -200,7 +217,7 @@ func (b *batch) hasPartlyFailed() bool {
 
 // newPart returns a batch of some of the extents of b, which has no hop.
 func (b *batch) newPart(extents []*Extent) *batch {
-	part := &batch{extents: slices.Clone(extents), lastErr: b.lastErr, failedPullCount: b.failedPullCount, idleTime: b.idleTime}
+	part := &batch{extents: slices.Clone(extents), lastErr: b.lastErr, failedPullCount: b.failedPullCount, idleTime: b.idleTime, isDeferred: b.isDeferred}
 	for _, extent := range extents {
 		part.byteCount += extent.Length
 	}

@@ -71,7 +71,9 @@ func (s *Scheduler) closeBatch(b *batch, now time.Time) bool {
 // s.ctx can end at any time, and no new hop counts after that.
 func (s *Scheduler) startHops(b *batch, now time.Time) {
 	for s.ctx.Err() == nil && b.blockedErr == nil && !b.isHashing && b.hasLiveExtent() && len(b.listSites()) < s.countRequiredSites(b) {
-		if now.Before(b.nextOfferAt) {
+		if b.isDeferred && len(b.listSites()) > 0 {
+			return
+		} else if now.Before(b.nextOfferAt) {
 			s.dispatchAt(b.nextOfferAt)
 			return
 		}
@@ -206,7 +208,7 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 			})
 			isTooSlow := worstCondition == link.Healthy && (s.isSiteTooSlow(now, s.known[id].Site, request.Count) ||
 				s.isUnconfirmedAt(b, s.known[id].Site))
-			return !isLate && !isTooSlow && s.health.GetCondition(s.known[id].Depot) <= worstCondition
+			return !isLate && !isTooSlow && !s.isCorrupt(id) && s.health.GetCondition(s.known[id].Depot) <= worstCondition
 		}
 		if target, err = s.pool.ChooseTarget(now, request); err == nil {
 			break

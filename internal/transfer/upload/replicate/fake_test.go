@@ -39,7 +39,9 @@ type fault struct {
 	itemErr  error
 	// blocksOutbound makes every connection that the depot opens time out, as a firewall does.
 	blocksOutbound bool
-	dropsWrites    bool // the connection of each write is dead
+	dropsWrites    bool   // the connection of each write is dead
+	isCorrupt      bool   // every pull from it fails its hashes
+	address        string // if set, it refuses connections at any other
 }
 
 var paused = fault{silence: 1000 * time.Hour}
@@ -159,7 +161,7 @@ func (f *fakeDepots) getFault(depot exnode.Depot) fault {
 func (f *fakeDepots) connect(ctx context.Context, depot exnode.Depot, stallTimeout time.Duration) (fault, error) {
 	current := f.getFault(depot)
 	switch {
-	case current.isDown:
+	case current.isDown, current.address != "" && current.address != depot.Address:
 		return current, depotclient.ErrUnreachable
 	case sleep(ctx, min(current.silence, stallTimeout)) != nil:
 		return current, depotclient.ErrUnknown
@@ -442,7 +444,9 @@ func (c fakeClient) Fill(ctx context.Context, request depotclient.FillRequest) (
 		return nil, depotclient.ErrBusy
 	}
 	defer end()
-	if len(request.Items[0].Sources) > 0 {
+	if sources := request.Items[0].Sources; len(sources) == 1 && c.getFault(sources[0].Depot).isCorrupt {
+		return slices.Repeat([]depotclient.FillResult{{Err: depotclient.ErrIncomplete, SourceErrs: []error{depotclient.ErrCorrupt}}}, len(request.Items)), nil
+	} else if len(sources) > 0 {
 		defer c.startPull(request, fill)()
 	}
 	request.OnProgress(0)

@@ -203,7 +203,7 @@ func (s *Scheduler) recordProgress(b *batch, h *hop, receivedBytes int64) {
 	}
 	if (!h.isLocal || s.countRequiredSites(b) == 1) && receivedBytes > b.sentBytes {
 		s.goodput.Record(h.answeredAt, receivedBytes-b.sentBytes, 0)
-		b.sentBytes = receivedBytes
+		b.sentBytes, s.sentAt = receivedBytes, h.answeredAt
 	}
 	// The extents are as far as their replica with the kth most bytes.
 	byReplica := slices.Repeat([]int64{b.byteCount}, len(b.extents[0].Sites))

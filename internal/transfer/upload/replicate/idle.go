@@ -32,9 +32,11 @@ func (s *Scheduler) checkIdleBatches(now time.Time) {
 		})
 		isWaitingForStream := len(b.hops) == 0 && b.blockedErr == nil && !s.mayStore(b.byteCount) ||
 			slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isWaitingForStream() && h.isCounted() && h.writeFailureCount == 0 })
+		// Batches share the writer's link, so one may get none of it while others advance.
+		isWaitingForLink := b.needsWriterLink() && now.Sub(s.sentAt) < s.config.Timeout
 		if isMoving || isWaitingForStream || s.splitBatch(b, now) {
 			isIdle = false
-		} else if b.idleTime += tickInterval; b.idleTime > s.config.Timeout {
+		} else if b.idleTime += tickInterval; b.idleTime > s.config.Timeout && !isWaitingForLink {
 			s.failBatch(b)
 		}
 		if b.blockedErr != nil {
@@ -80,6 +82,9 @@ func (s *Scheduler) computeIdleTimeout(b *batch, h *hop) time.Duration {
 
 func (s *Scheduler) failBatch(b *batch) {
 	cause := cmp.Or(b.blockedErr, b.lastErr, errNoBytes)
+	if len(s.corruptAt) > 0 {
+		cause = fmt.Errorf("%d depots have returned wrong bytes: %w", len(s.corruptAt), cause)
+	}
 	for _, extent := range b.extents {
 		if extent.Data != nil || !errors.Is(cause, errSourcesUnreachable) {
 			s.failJob(extent.job, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("no progress for %v with replicas at %d of %d sites: %w",

@@ -23,8 +23,9 @@ type leaseRefresher struct {
 	requests sync.WaitGroup
 
 	mutex        sync.Mutex
-	unregistered map[exnode.Depot]*depotLeases
-	discarded    map[exnode.Depot][]exnode.ManageKey
+	depots       map[exnode.DepotID]exnode.Depot // with their latest addresses
+	unregistered map[exnode.DepotID]*depotLeases
+	discarded    map[exnode.DepotID][]exnode.ManageKey
 	hasOrphans   map[exnode.DepotID]bool // allocations that may be neither listed nor freed
 }
 
@@ -37,9 +38,16 @@ type depotLeases struct {
 
 func newLeaseRefresher(client DepotClient, health *link.Health) *leaseRefresher {
 	return &leaseRefresher{
-		client: client, health: health,
-		unregistered: map[exnode.Depot]*depotLeases{}, discarded: map[exnode.Depot][]exnode.ManageKey{}, hasOrphans: map[exnode.DepotID]bool{},
+		client: client, health: health, depots: map[exnode.DepotID]exnode.Depot{},
+		unregistered: map[exnode.DepotID]*depotLeases{}, discarded: map[exnode.DepotID][]exnode.ManageKey{}, hasOrphans: map[exnode.DepotID]bool{},
 	}
+}
+
+// updateDepot must precede the first replica at depot.
+func (r *leaseRefresher) updateDepot(depot exnode.Depot) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.depots[depot.ID] = depot
 }
 
 // startRefreshing takes replicas that are about to be stored. It cannot wait for the result of the
@@ -48,11 +56,11 @@ func (r *leaseRefresher) startRefreshing(replicas []Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, replica := range replicas {
-		leases := r.unregistered[replica.Depot.Depot]
+		leases := r.unregistered[replica.Depot.ID]
 		if leases == nil {
 			maxLease := replica.Depot.MaxLease
 			leases = &depotLeases{keys: map[exnode.ManageKey]struct{}{}, maxLease: maxLease, refreshAt: time.Now().Add(maxLease / 4)}
-			r.unregistered[replica.Depot.Depot] = leases
+			r.unregistered[replica.Depot.ID] = leases
 		}
 		leases.keys[replica.Key] = struct{}{}
 	}
@@ -62,10 +70,10 @@ func (r *leaseRefresher) stopRefreshing(replicas []Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, replica := range replicas {
-		if leases := r.unregistered[replica.Depot.Depot]; leases != nil {
+		if leases := r.unregistered[replica.Depot.ID]; leases != nil {
 			delete(leases.keys, replica.Key)
 			if len(leases.keys) == 0 {
-				delete(r.unregistered, replica.Depot.Depot)
+				delete(r.unregistered, replica.Depot.ID)
 			}
 		}
 	}
@@ -77,7 +85,7 @@ func (r *leaseRefresher) discard(replicas []Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, replica := range replicas {
-		r.discarded[replica.Depot.Depot] = append(r.discarded[replica.Depot.Depot], replica.Key)
+		r.discarded[replica.Depot.ID] = append(r.discarded[replica.Depot.ID], replica.Key)
 	}
 }
 
@@ -86,13 +94,13 @@ func (r *leaseRefresher) discard(replicas []Replica) {
 func (r *leaseRefresher) sendDueRequests(ctx context.Context) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for depot, leases := range r.unregistered {
+	for id, leases := range r.unregistered {
 		if time.Now().Before(leases.refreshAt) {
 			continue
 		}
 		// Several attempts fit in one lease, so a failed one needs no retry of its own.
 		leases.refreshAt = time.Now().Add(leases.maxLease / 8)
-		keys := slices.Collect(maps.Keys(leases.keys))
+		depot, keys := r.depots[id], slices.Collect(maps.Keys(leases.keys))
 		r.startRequest(ctx, leases.maxLease/2, func(ctx context.Context) {
 			_, _ = r.client.Refresh(ctx, depot, keys, depotclient.LongestLease)
 		})
@@ -102,9 +110,9 @@ func (r *leaseRefresher) sendDueRequests(ctx context.Context) {
 
 // freeDiscardedLocked leaves the keys of a suspected depot queued until it answers again.
 func (r *leaseRefresher) freeDiscardedLocked() {
-	for depot, keys := range r.discarded {
-		if r.health.GetCondition(depot) <= link.Avoided {
-			delete(r.discarded, depot)
+	for id, keys := range r.discarded {
+		if depot := r.depots[id]; r.health.GetCondition(depot) <= link.Avoided {
+			delete(r.discarded, id)
 			r.startRequest(context.Background(), freeTimeout, func(ctx context.Context) {
 				if r.client.Free(ctx, depot, keys) != nil {
 					r.recordOrphans(depot.ID)
@@ -139,8 +147,8 @@ func (r *leaseRefresher) close() {
 func (r *leaseRefresher) listOrphanDepots() []exnode.DepotID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for depot := range r.discarded {
-		r.hasOrphans[depot.ID] = true
+	for id := range r.discarded {
+		r.hasOrphans[id] = true
 	}
 	return slices.Collect(maps.Keys(r.hasOrphans))
 }

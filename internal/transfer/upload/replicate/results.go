@@ -25,9 +25,10 @@ const (
 
 // finishHop gives the extents their new replicas, or frees all of them if one is missing, so that the batch stays uniform.
 func (s *Scheduler) finishHop(b *batch, h *hop, outcomes []outcome) {
-	err := s.applyOutcomes(h, outcomes)
+	err := s.applyOutcomes(b, h, outcomes)
 	b.removeEndedExtents()
-	isKept := err == nil && b.hasLiveExtent() && !slices.Contains(b.extents[0].Sites, h.target.Site) && len(b.extents[0].Sites) < s.countRequiredSites(b)
+	isKept := err == nil && !s.isCorrupt(h.target.ID) && b.hasLiveExtent() &&
+		!slices.Contains(b.extents[0].Sites, h.target.Site) && len(b.extents[0].Sites) < s.countRequiredSites(b)
 	switch {
 	case isKept:
 		s.keepReplicas(b, h)
@@ -56,8 +57,9 @@ func (s *Scheduler) finishHop(b *batch, h *hop, outcomes []outcome) {
 }
 
 // applyOutcomes records what concerns single extents, and returns the first error among those that go on.
-func (s *Scheduler) applyOutcomes(h *hop, outcomes []outcome) (err error) {
+func (s *Scheduler) applyOutcomes(b *batch, h *hop, outcomes []outcome) (err error) {
 	var sentBytes, repeatedBytes int64
+	var hasCorruptSource bool
 	for index, extent := range h.extents {
 		result := &outcomes[index]
 		sent, repeated := extent.recordSent(result.readBytes, h.isDuplicate)
@@ -68,12 +70,15 @@ func (s *Scheduler) applyOutcomes(h *hop, outcomes []outcome) (err error) {
 		if isIncomplete := errors.Is(result.err, depotclient.ErrIncomplete); !h.isChained && (isIncomplete || result.err == nil) {
 			extent.hasFailedPull = isIncomplete
 		}
-		s.applySourceErrors(extent, result)
+		hasCorruptSource = s.applySourceErrors(b, extent, result) || hasCorruptSource
 		if !extent.hasEnded() {
 			err = cmp.Or(err, result.err)
 		}
 	}
 	s.config.OnSent(sentBytes, repeatedBytes)
+	if err != nil && hasCorruptSource {
+		return context.Canceled // the target is not the cause
+	}
 	return err
 }
 
@@ -89,10 +94,14 @@ func (e *Extent) recordSent(readBytes int64, isDuplicate bool) (sentBytes, repea
 	return newBytes + repeatedBytes, repeatedBytes
 }
 
-func (s *Scheduler) applySourceErrors(extent *Extent, result *outcome) {
+func (s *Scheduler) applySourceErrors(b *batch, extent *Extent, result *outcome) (hasCorruptSource bool) {
 	for index, err := range result.sourceErrs {
 		switch source := result.sources[index]; {
-		case errors.Is(err, depotclient.ErrAbsent), errors.Is(err, depotclient.ErrIncomplete), errors.Is(err, depotclient.ErrCorrupt) && result.err != nil:
+		case errors.Is(err, depotclient.ErrCorrupt):
+			hasCorruptSource = true
+			s.recordCorruption(b, source)
+			fallthrough
+		case errors.Is(err, depotclient.ErrAbsent), errors.Is(err, depotclient.ErrIncomplete):
 			extent.Sources = slices.DeleteFunc(slices.Clone(extent.Sources), func(other exnode.Replica) bool { return other == source })
 		case errors.Is(err, depotclient.ErrUnreachable):
 			s.health.RequireProbe(source.Depot)
@@ -101,6 +110,7 @@ func (s *Scheduler) applySourceErrors(extent *Extent, result *outcome) {
 	if result.err != nil && extent.Data == nil && len(extent.Sources) == 0 {
 		s.markMissing(extent)
 	}
+	return hasCorruptSource
 }
 
 func (s *Scheduler) keepReplicas(b *batch, h *hop) {

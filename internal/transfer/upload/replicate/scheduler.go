@@ -69,17 +69,20 @@ type Scheduler struct {
 	known       map[exnode.DepotID]*placement.Candidate // every depot that has been a candidate
 	isSurveying map[exnode.DepotID]bool
 	slowSites   map[exnode.Site]*probation
+	corruptAt   map[exnode.DepotID]time.Time // when a depot last returned wrong bytes of a new replica
 	trial       directTrial
 	endedRates  []endedRate
 	// goodput measures the bytes that leave the writer's site, and pushed those that the client sends.
 	goodput, pushed placement.RateMeter
 	// diskWindowBytes bounds the size of the open batches. It is zero while the disks are no limit.
 	diskWindowBytes float64
+	backloggedTime  time.Duration // see deferBatches
 	// Moving averages of the time until a depot admits a fill, and until a hop to another site ends.
 	answerTime, hopTime time.Duration
 	// idleTime is as in a batch, for all batches together. Extents that wait behind idle batches inherit it.
 	idleTime                       time.Duration
 	openedAt, surveyedAt, wakeUpAt time.Time
+	sentAt                         time.Time // when bytes last left the writer's site
 	sentDirectlyAt                 time.Time // when the last stream of bulk data to another site began
 	isPushingLocally               bool      // the last store or write that was planned went to the writer's site
 	blockedErr                     error     // why some batch could not be placed at the last tick
@@ -93,6 +96,7 @@ func Start(ctx context.Context, config Config) *Scheduler {
 		known: map[exnode.DepotID]*placement.Candidate{}, pushed: placement.RateMeter{TimeConstant: goodputTimeConstant},
 		streams:     streamCounts{byDepot: map[exnode.DepotID]int{}},
 		slowSites:   map[exnode.Site]*probation{},
+		corruptAt:   map[exnode.DepotID]time.Time{},
 		isSurveying: map[exnode.DepotID]bool{},
 	}
 	s.UpdateCandidates(config.Candidates)
@@ -192,6 +196,7 @@ func (s *Scheduler) UpdateCandidates(candidates []placement.Candidate) {
 	s.pool.OrderDepots(time.Now())
 	for _, candidate := range candidates {
 		s.known[candidate.ID] = &candidate
+		s.leases.updateDepot(candidate.Depot)
 		s.batchLimit = max(s.batchLimit, placement.GetExtentLimit(candidate.CapacityBytes))
 	}
 }
@@ -248,6 +253,7 @@ func (s *Scheduler) runTicker() {
 					s.replaceLateHops(now)
 					s.cancelLateWrites(now)
 				}
+				s.deferBatches()
 				s.checkIdleBatches(now)
 				s.reportReadableExtents(now)
 				s.adjustDiskWindow(now)

@@ -25,6 +25,8 @@ const (
 	// While most disks have a backlog, the open batches shrink by diskWindowDecay a second. Otherwise they may grow by
 	// diskWindowGrowth and one batch, which makes the shares of several uploads converge.
 	diskWindowDecay, diskWindowGrowth = 0.1, 0.05
+	// Once the open batches have been more than maxBacklogTime of work for the writer's link for minBackloggedTime, the later ones wait.
+	maxBacklogTime, minBackloggedTime = 2 * maxWindowTime, 5 * time.Second
 	// The later hops may lag by maxLagFactor windows.
 	maxLagFactor = 4
 	// Beyond one batch for each stream, the window has room for maxIdleBatches, and one more for each bytesPerIdleBatch in it.
@@ -76,7 +78,7 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 		return nil
 	}
 	b := &batch{
-		extents: slices.Clone(s.queue[:extentCount]), byteCount: byteCount, isRanged: byteCount > unit,
+		extents: slices.Clone(s.queue[:extentCount]), byteCount: byteCount, isRanged: byteCount > unit, isDeferred: s.isBacklogged(),
 		idleTime: min(s.idleTime, now.Sub(s.queue[extentCount-1].job.submittedAt)),
 	}
 	clear(s.queue[:extentCount])
@@ -187,6 +189,32 @@ func (s *Scheduler) adjustDiskWindow(now time.Time) {
 		s.diskWindowBytes += (diskWindowGrowth*s.diskWindowBytes + batchBytes) * tickInterval.Seconds()
 	}
 }
+
+// deferBatches must be called at each tick. The writer's site takes minWindowBytes at once, however slow its link is,
+// and so many pulls would stall each other. Each deferred batch waits for older ones, which keep the link busy.
+func (s *Scheduler) deferBatches() {
+	maxAheadBytes := int64(cmp.Or(s.getLinkRate(), minAssumedGoodput) * maxBacklogTime.Seconds())
+	var aheadBytes int64
+	var aheadCount int
+	isBacklogged := false
+	for _, b := range s.batches {
+		isBehind := b.needsWriterLink() && aheadCount >= minWindowBatches && aheadBytes > maxAheadBytes
+		isBacklogged = isBacklogged || isBehind
+		// The link layer limits the client's own streams. A batch also goes on once half of it has crossed the link.
+		b.isDeferred = isBehind && s.isBacklogged() && slices.Contains(b.listSites(), s.config.WriterSite) && 2*b.sentBytes < b.byteCount
+		if b.isDeferred {
+			b.deferHops()
+		}
+		if b.needsWriterLink() {
+			aheadBytes, aheadCount = aheadBytes+b.byteCount-b.sentBytes, aheadCount+1
+		}
+	}
+	if s.backloggedTime += tickInterval; !isBacklogged {
+		s.backloggedTime = 0
+	}
+}
+
+func (s *Scheduler) isBacklogged() bool { return s.backloggedTime >= minBackloggedTime }
 
 // getLinkRate returns the bytes per second that the writer's link is known to carry, or zero.
 func (s *Scheduler) getLinkRate() float64 {
