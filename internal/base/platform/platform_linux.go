@@ -78,18 +78,31 @@ func computeDiskSpace(stat *unix.Statfs_t) (freeBytes, totalBytes int64) {
 // processTick is the unit of the times in /proc on every architecture.
 const processTick = 10 * time.Millisecond
 
-// ReadProcessStartTime returns when this process was forked, rounded down to a tick, or the zero time if that is unknown.
+var initTime = time.Now()
+
+// These bound the time from a fork to this program's first line. A process that has waited for children has run another program
+// before its exec, as a shell has, whereas any other may only have been slow to load.
+const maxLoadTime, maxWrapperTime = time.Minute, time.Second
+
+// ReadProcessStartTime returns when this program was started: at the fork, rounded down to a tick, unless that was long before its exec.
 func ReadProcessStartTime() time.Time {
 	process, err := procfs.Self()
 	if err != nil {
-		return time.Time{}
+		return initTime
 	}
 	status, err := process.Stat()
 	var uptime unix.Timespec
 	if now := time.Now(); err == nil && unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) == nil {
-		return now.Add(min(0, time.Duration(status.Starttime)*processTick-time.Duration(uptime.Nano())))
+		return chooseStartTime(now.Add(min(0, time.Duration(status.Starttime)*processTick-time.Duration(uptime.Nano()))), status.CMinFlt > 0)
 	}
-	return time.Time{}
+	return initTime
+}
+
+func chooseStartTime(forkTime time.Time, hasHadChildren bool) time.Time {
+	if delay := initTime.Sub(forkTime); delay > maxLoadTime || hasHadChildren && delay > maxWrapperTime {
+		return initTime
+	}
+	return forkTime
 }
 
 // These are from linux/ioprio.h.

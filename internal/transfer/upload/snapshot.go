@@ -45,21 +45,23 @@ func (d shrinkDetector) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // takeSnapshot makes s one true version of a file that may be growing, from its skippedBytes on. It needs no timestamps. A first
 // pass hashes the file until a read reaches its end, which shows its length at that moment. The upload is the second pass, and fails
-// unless it finds the same digests. Every byte then had its value both before and after that moment. statedSize is from its status.
-func (s *sourceFile) takeSnapshot(ctx context.Context, file *os.File, statedSize, extentSize int64) error {
+// unless it finds the same digests. Every byte then had its value both before and after that moment. entry has opened file.
+func (s *sourceFile) takeSnapshot(ctx context.Context, entry *localsource.Entry, file *os.File, extentSize int64) error {
 	var extents []*replicate.Extent
 	s.data, s.size = shrinkDetector{file}, s.skippedBytes
 	for isAtEnd := false; !isAtEnd; {
 		extent, err := hashRange(ctx, file, s.size, extentSize)
 		if err != nil {
 			return err
-		} else if extent.End() > 2*statedSize+maxExtraGrowth {
+		} else if extent.End() > 2*entry.Size()+maxExtraGrowth {
 			return fmt.Errorf("%s grows faster than it can be read: %w", file.Name(), localsource.ErrChanged)
 		} else if s.size, isAtEnd = extent.End(), extent.Length < extentSize; extent.Length > 0 {
 			extents = append(extents, &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest})
 		}
 	}
-	if s.skippedBytes == 0 && s.size <= maxBufferedSnapshotBytes {
+	if err := entry.RevalidateCache(file); err != nil { // or the page cache would make the two passes agree
+		return err
+	} else if s.skippedBytes == 0 && s.size <= maxBufferedSnapshotBytes {
 		content := make([]byte, s.size)
 		if _, err := s.data.ReadAt(content, 0); err != nil {
 			return err
@@ -127,7 +129,7 @@ func (p *pipeline) newSnapshotSource(entry *localsource.Entry, remotePath string
 	prefix := source.prefix
 	source.skippedBytes = prefix.getLength()
 	extentSize := p.options.chooseExtentSize(entry.Size(), p.session.GetDepotFreeBytes())
-	if err := source.takeSnapshot(p.ctx, file, entry.Size(), extentSize); err != nil {
+	if err := source.takeSnapshot(p.ctx, entry, file, extentSize); err != nil {
 		return nil, err
 	} else if source.checksums, err = computeSmallMD5(source.data, source.size); err != nil { // between the two passes, which must agree
 		return nil, err

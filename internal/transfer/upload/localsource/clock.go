@@ -3,6 +3,8 @@ package localsource
 import (
 	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxClockTick bounds the lag of the coarse clock from which a kernel takes the times of files.
@@ -16,7 +18,10 @@ func (t *Tree) MeasureClockOffset() time.Duration {
 		return 0
 	}
 	startedAt := time.Now()
-	_ = os.Chtimes(before.Path, startedAt, time.Time{}) // after a failure, the ctime is unchanged
+	// Only the owner may choose a time, but every writer may set both to the present. After a failure, the ctime is unchanged.
+	if os.Chtimes(before.Path, startedAt, time.Time{}) != nil && before.IsDir() {
+		_ = unix.Utimes(before.Path, nil)
+	}
 	after, err := t.sources[0].statEntry(t.sources[0].name)
 	if err != nil || after.version.ChangeTime == before.version.ChangeTime {
 		return 0

@@ -136,6 +136,9 @@ func (e *Entry) openPath(path string, openFile func(string, int, fs.FileMode) (*
 	if err == nil {
 		// With the flag, a read of a file that is on tape fails with EAGAIN instead of waiting for its recall.
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0) // it cannot fail for an open descriptor
+		if filesystem := e.getFilesystem(); filesystem.cachesStatus && !filesystem.hasChangeTime { // on NFS and BeeGFS the open has done it
+			refreshStatus(file)
+		}
 		return file, nil
 	} else if errors.Is(err, syscall.EWOULDBLOCK) {
 		return nil, fmt.Errorf("%s: %w", e.Path, ErrLeased)
@@ -167,6 +170,22 @@ func (e *Entry) Open(ctx context.Context, onWait func(reason error)) (*os.File, 
 	}
 	e.prepareRead(file)
 	return file, nil
+}
+
+// RevalidateCache makes the later reads of file, which Open has returned, see what other hosts have written by now.
+// The cache belongs to the inode, so it suffices to open that again, whatever its name has become.
+func (e *Entry) RevalidateCache(file *os.File) error {
+	if !e.getFilesystem().cachesStatus {
+		return nil
+	}
+	reopened, err := e.openPath(fmt.Sprint("/proc/self/fd/", file.Fd()), os.OpenFile, os.Stat)
+	if err != nil {
+		reopened, err = e.openFile()
+	}
+	if err != nil {
+		return err
+	}
+	return reopened.Close()
 }
 
 // prepareRead returns once any further write to the entry's file would change its times.

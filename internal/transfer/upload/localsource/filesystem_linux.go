@@ -50,7 +50,7 @@ func classifyFilesystem(magic uint32) filesystem {
 	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1:
 		return filesystem{}
 	default: // FUSE, and cluster filesystems such as GFS2, PanFS and WekaFS
-		return filesystem{isShared: true}
+		return filesystem{cachesStatus: true, isShared: true}
 	}
 }
 

@@ -70,7 +70,7 @@ type filesystem struct {
 	hasChangeTime bool
 	// hasWholeSeconds means that the filesystem keeps no fractions of a second.
 	hasWholeSeconds bool
-	// cachesStatus means that stat may answer from a cache, which only an open refreshes.
+	// cachesStatus means that stat and read may answer from a cache, which an open refreshes. On FUSE the status also needs refreshStatus.
 	cachesStatus bool
 	// refusesLeases means that a refused lease does not show that the file has a writer.
 	refusesLeases bool
