@@ -21,7 +21,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | Trust no disk after a restart | [manager restart](manager-restart.md), [catalog digest](catalog-digest.md), [manager full disk](manager-full-disk.md) |
 | Shrink the group, and move the leader to where it reaches the depots | [group shrinking](group-shrinking.md), [leader reachability](leader-reachability.md) |
 | Give each command a validity period | [command validity](command-validity.md) |
-| Activate a restore with the promise of most depot sites | [catalog restore](catalog-restore.md), [restore activation](restore-activation.md) |
+| Activate a restore with the promise of most depot sites | [catalog restore](catalog-restore.md), [restore activation](restore-activation.md), [depot quorum](depot-quorum.md) |
 | Catch up with table files | [catalog catch up](catalog-catch-up.md) |
 
 ## Catalog

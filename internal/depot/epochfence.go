@@ -11,13 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 )
-
-// fencedProcedures delete allocations or refuse new ones. Any manager may still renew.
-var fencedProcedures = []string{
-	pbconnect.DepotServiceFreeProcedure, pbconnect.InventoryServiceFreeAllocationsProcedure, pbconnect.InventoryServiceFenceTagsProcedure,
-}
 
 // EpochFence refuses the frees of managers whose catalog a restore or recovery has replaced, since the new catalog
 // may list those allocations. It ends one maximum lease after the last contact with the new catalog, whose
@@ -27,6 +21,31 @@ type EpochFence struct {
 	liveEpoch    uint64
 	highestEpoch uint64
 	heardAt      time.Time // when liveEpoch was last highestEpoch
+
+	promisedEpoch uint64
+	requestedAt   time.Time // when its activation last asked for promisedEpoch
+}
+
+// promiseTimeout outlasts the rounds of an activation. It lets the working managers continue after one that was given up.
+const promiseTimeout = 30 * time.Second
+
+// RecordPromise records the epoch that the depot has promised. isRequested means that its activation has just asked for it.
+func (f *EpochFence) RecordPromise(epoch uint64, isRequested bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.promisedEpoch = epoch; isRequested {
+		f.requestedAt = time.Now()
+	}
+}
+
+// GetFencedEpoch returns the earliest epoch whose managers the depot's heartbeats support.
+func (f *EpochFence) GetFencedEpoch() uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.promisedEpoch == f.highestEpoch || time.Since(f.requestedAt) < promiseTimeout {
+		return max(f.liveEpoch, f.promisedEpoch)
+	}
+	return f.liveEpoch
 }
 
 // SetLiveEpoch records the highest epoch among the managers that answer the depot's heartbeats now.
@@ -56,7 +75,7 @@ func (f *EpochFence) GetLiveEpoch() uint64 {
 // checkRequest admits a request that names no epoch, as those of users do.
 func (f *EpochFence) checkRequest(request *http.Request, maxLease time.Duration) error {
 	epoch, err := strconv.ParseUint(request.Header.Get(wire.EpochHeader), 10, 64)
-	if isFenced := err == nil && slices.Contains(fencedProcedures, request.URL.Path); !isFenced {
+	if isFenced := err == nil && slices.Contains(wire.FencedProcedures, request.URL.Path); !isFenced {
 		return nil
 	}
 	f.mutex.Lock()

@@ -29,7 +29,7 @@ func TestFenceRefusesTheFreesOfAnEarlierEpochForOneLease(t *testing.T) {
 
 		fence.SetLiveEpoch(2)
 		time.Sleep(2 * time.Hour)
-		for _, procedure := range fencedProcedures {
+		for _, procedure := range wire.FencedProcedures {
 			require.Error(t, checkCall(procedure, "1"))
 			require.NoError(t, checkCall(procedure, "2"))
 			require.NoError(t, checkCall(procedure, ""))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/depotquorum"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -73,11 +74,10 @@ func (r depotRecords) listManagerAddresses() (addresses []string) {
 	return slices.Compact(addresses)
 }
 
-// groupBySite orders the sites by name, and the depots of each by ID.
+// groupBySite orders the sites by name.
 func (r depotRecords) groupBySite() (sites []depotRecords) {
 	bySite := map[exnode.Site]depotRecords{}
-	compareIDs := func(a, b depotRecord) int { return slices.Compare(a.depot.ID[:], b.depot.ID[:]) }
-	for _, record := range slices.SortedFunc(slices.Values(r), compareIDs) {
+	for _, record := range r {
 		bySite[record.depot.Site] = append(bySite[record.depot.Site], record)
 	}
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
@@ -86,35 +86,45 @@ func (r depotRecords) groupBySite() (sites []depotRecords) {
 	return sites
 }
 
-// isTrueForMajority reports whether condition holds for over half of items, or for half of them including the first.
-// Any two such sets intersect. It is true for no items.
-func isTrueForMajority[T any](items []T, condition func(T) bool) bool {
-	count := len(items) - len(slices.DeleteFunc(slices.Clone(items), condition))
-	return len(items) == 0 || 2*count > len(items) || 2*count == len(items) && condition(items[0])
-}
-
-// hasMajority reports whether condition holds for a majority of the depots at each of a majority of the sites.
-func (r depotRecords) hasMajority(condition func(depotRecord) bool) bool {
-	return isTrueForMajority(r.groupBySite(), func(site depotRecords) bool { return isTrueForMajority(site, condition) })
-}
-
-// describeShortage names what hasMajority lacks, if hasPromised is its condition.
-func (r depotRecords) describeShortage(hasPromised func(depotRecord) bool) string {
-	sites, cause := r.groupBySite(), errors.New("a depot may need an upgrade")
-	var missing []exnode.Site
-	for _, site := range sites {
-		if !isTrueForMajority(site, func(record depotRecord) bool { return hasPromised(record) || record.GetPromise() != nil }) {
-			missing = append(missing, site[0].depot.Site)
+// selectDepots returns whether condition holds for the depot with a key.
+func (r depotRecords) selectDepots(condition func(depotRecord) bool) func(depotquorum.Key) bool {
+	isSelected := map[depotquorum.Key]bool{}
+	for _, record := range r {
+		if condition(record) {
+			isSelected[depotquorum.NewKey(record.depot.Site, record.depot.NodeName)] = true
 		}
 	}
+	return func(key depotquorum.Key) bool { return isSelected[key] }
+}
+
+// findNewestSet returns own, unless a depot has stored the set of a later catalog.
+func (r depotRecords) findNewestSet(own *pb.DepotSet) *pb.DepotSet {
 	for _, record := range r {
-		cause = cmp.Or(record.err, cause)
+		if record.GetDepotSet().GetRevision() > own.GetRevision() {
+			own = record.GetDepotSet()
+		}
 	}
-	if r.isCallerRevoked() {
-		cause = errors.New("depots refuse this manager's name as revoked; repeat the command, which then gives it a new one")
+	return own
+}
+
+// describeShortage returns the empty string if condition holds for a quorum of each of sets that has depots.
+func (r depotRecords) describeShortage(sets []*pb.DepotSet, condition func(depotRecord) bool) string {
+	for _, set := range sets {
+		isQuorum, missing := depotquorum.FindQuorum(set, r.selectDepots(condition))
+		if isQuorum || len(set.GetSites()) == 0 {
+			continue
+		}
+		cause := errors.New("a depot may need an upgrade, or be newer than this catalog and not know this manager's address")
+		for _, record := range r {
+			cause = cmp.Or(record.err, cause)
+		}
+		if r.isCallerRevoked() {
+			cause = errors.New("depots refuse this manager's name as revoked; repeat the command, which then gives it a new one")
+		}
+		return fmt.Sprintf("the depots of a majority of the %d sites, and of at least %d: %d are missing, such as %.64q (%v)",
+			len(set.GetSites()), min(len(set.GetSites()), int(set.GetMinSiteCount())), len(missing), missing[:min(len(missing), maxNamedSiteCount)], cause)
 	}
-	return fmt.Sprintf("the depots of a majority of the %d sites: %d are missing, such as %v (%v)",
-		len(sites), len(missing), missing[:min(len(missing), maxNamedSiteCount)], cause)
+	return ""
 }
 
 // isAgreed reports whether condition holds for depots at two sites, or at one if there is no other. So no single lender decides.

@@ -37,16 +37,3 @@ func TestRevocationOfADepotNeedsMostSites(t *testing.T) {
 		require.Equal(t, expected, records.listAgreedRevocations())
 	}
 }
-
-func TestExactlyOneOfTwoComplementarySetsOfDepotsIsAMajority(t *testing.T) {
-	for _, sites := range []string{"a", "ab", "aab", "abc", "aabbcc", "aaabcd", "dcbaaaab"} {
-		records := newRecords(sites)
-		hasMajority := func(set int) bool {
-			return records.hasMajority(func(record depotRecord) bool { return set>>record.depot.ID[0]&1 == 1 })
-		}
-		for set := range 1 << len(sites) {
-			require.NotEqual(t, hasMajority(set), hasMajority(^set), "sites %s, set %b", sites, set)
-		}
-	}
-	require.False(t, newRecords("aaaabc").hasMajority(func(record depotRecord) bool { return record.depot.Site == "a" }))
-}

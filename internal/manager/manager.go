@@ -23,6 +23,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/clustermetrics"
 	"github.com/suvela/depotfs/internal/manager/collector"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/depotquorum"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/manager/inventory"
@@ -81,6 +82,7 @@ type manager struct {
 	uploads               *uploadservice.Service
 	// surveyManagers asks every manager, this one included, for its own view.
 	surveyManagers func(context.Context) []survey.Reply
+	quorum         *depotquorum.Guard
 	depotsEpoch    atomic.Uint64 // see runEpochCheck
 	// activationWait says what the staged restore or recovery waits for.
 	activationWait atomic.Pointer[string]
@@ -124,6 +126,9 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 		return slices.DeleteFunc(slices.Clone(m.node.Members()), func(member consensus.Member) bool { return member.Name == name })
 	}
 	revocations := &identity.Revocations{}
+	m.quorum = &depotquorum.Guard{OpenView: m.catalog.OpenLocalView, Revocations: revocations, GetEpoch: m.getEpoch}
+	m.depots.CheckFree = m.quorum.Wait
+	m.catalog.GuardAgainstReplacement(m.quorum.Wait)
 	m.resolver = &renewal.Resolver{
 		Directory: directory.New(logger, revocations),
 		Leases:    m.leases,
@@ -245,6 +250,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		func(ctx context.Context) { m.runFileCheck(ctx, config) },
 		func(ctx context.Context) { m.runRevocationCheck(ctx, config) },
 		m.runEpochCheck,
+		func(ctx context.Context) { m.quorum.Run(ctx, peerClient, m.listManagerAddresses) },
 		m.runRowVerification,
 		m.recoverer.Run,
 		metrics.Run,

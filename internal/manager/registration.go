@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/depotquorum"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -25,14 +28,14 @@ const (
 // The leader also has the catalog forget the depots that are gone.
 func (m *manager) runDepotRegistration(ctx context.Context) {
 	var goneDepots []uint32
-	for {
+	for startedAt := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.resolver.Directory.Arrivals():
 			time.Sleep(registrationDelay)
 		case <-time.After(registrationRetryInterval):
-			goneDepots = m.forgetDepots(ctx, goneDepots)
+			goneDepots = m.forgetDepots(ctx, goneDepots, startedAt)
 		}
 		view := m.catalog.OpenLocalView()
 		records, nonemptyIDs := listUnregisteredDepots(m.resolver.Directory.ListOnline(), view.Depots())
@@ -73,15 +76,23 @@ func listUnregisteredDepots(entries []directory.Entry, table *catalog.DepotTable
 }
 
 // forgetDepots forgets the depots that are gone now and were in previous, and returns those that are gone now.
-// The delay lets the command that drains a depot see that it has finished.
-func (m *manager) forgetDepots(ctx context.Context, previous []uint32) (gone []uint32) {
+// The delay lets the command that drains a depot see that it has finished. It also updates which depots are absent.
+func (m *manager) forgetDepots(ctx context.Context, previous []uint32, startedAt time.Time) (gone []uint32) {
 	view := m.catalog.OpenLocalView()
 	isHeld, err := view.IsHeld()
 	command, isNodeOnline := &pb.ForgetDepotsCommand{}, map[string]bool{} // a node with a new disk has a new depot ID
 	for _, entry := range m.resolver.Directory.ListOnline() {
 		isNodeOnline[entry.NodeName] = true
 	}
+	// A depot must stop counting before the next repair window's failures, but only on heartbeats that others have sent since.
+	heardAfter := time.Now().Add(-max(view.Settings().RepairWindow/2, 2*depotquorum.GetSilenceLimit(m.quorum.GetSet())))
 	for _, depot := range view.Depots().List() {
+		switch isHeard := m.quorum.HasHeard(depot, heardAfter); {
+		case isHeard && depot.Absent:
+			command.ReturnedDepotNumbers = append(command.ReturnedDepotNumbers, uint32(depot.Number))
+		case !isHeard && !depot.Absent && startedAt.Before(heardAfter) && m.resolver.Directory.Get(depot.ID).IsOffline():
+			command.AbsentDepotNumbers = append(command.AbsentDepotNumbers, uint32(depot.Number))
+		}
 		entry := m.resolver.Directory.Get(depot.ID)
 		hasExpired := time.Since(entry.OfflineSince) > max(depot.MaxLease, view.Settings().RepairWindow)
 		// A held catalog may need what such a depot holds, although it lists none of it.
@@ -94,7 +105,7 @@ func (m *manager) forgetDepots(ctx context.Context, previous []uint32) (gone []u
 		}
 	}
 	view.Close()
-	if len(command.GetDepotNumbers()) > 0 && m.catalog.IsLeader() {
+	if proto.Size(command) > 0 && m.catalog.IsLeader() && m.quorum.Check(time.Now()) == nil {
 		if _, err := m.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_ForgetDepots{ForgetDepots: command}}); err != nil && ctx.Err() == nil {
 			slog.Warn("forgetting depots failed", "depot_count", len(command.GetDepotNumbers()), "error", err)
 		}

@@ -77,7 +77,9 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 			return depot.Address
 		},
 		GetEpoch: m.getEpoch, ExchangeLinkLimits: m.lateRepair.ExchangeLinkLimits,
+		GetDepotSet: m.getAnnouncedDepotSet, OnHeartbeat: m.quorum.RecordHeartbeat,
 	}, small))
+	mountFor(identity.RoleManager)(pbconnect.NewDepotContactServiceHandler(m.quorum, small))
 	mountFor(identity.RoleManager)(pbconnect.NewRepairServiceHandler(&m.lateRepair, small))
 	mountFor(identity.RoleDepot)(guardCatalog(pbconnect.NewRetirementServiceHandler(m.maintenance, small)))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))

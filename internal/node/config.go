@@ -42,6 +42,7 @@ const (
 	peersFile       = "peers.json"    // depots only
 	promiseFile     = "promise.json"  // depots only
 	epochFile       = "epoch.json"    // depots only
+	depotSetFile    = "depots.json"   // depots only
 )
 
 const (

@@ -82,6 +82,7 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 	heartbeats, newEpochs := n.newHeartbeatSender(server, known, revocations, managerList.announcements), make(chan struct{}, 1)
 	if epoch, err := n.directory.loadEpoch(); err == nil { // OnEpoch logs the error
 		server.GetEpochFence().RestoreEpoch(epoch)
+		_, _ = managerList.updatePromise(nil, epoch) // it loads the promise; the next request reports an error
 	}
 	heartbeats.OnLiveEpoch = server.GetEpochFence().SetLiveEpoch
 	heartbeats.OnEpoch = func(epoch uint64) {
@@ -93,7 +94,28 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 			wait.Notify(newEpochs)
 		}
 	}
-	sender.Go(func() { heartbeats.Run(ctx) })
+	depotSets := make(chan *pb.DepotSet, 1) // a busy disk must not delay the heartbeats
+	heartbeats.OnDepotSet = func(set *pb.DepotSet) {
+		select {
+		case queued := <-depotSets:
+			if queued.GetRevision() > set.GetRevision() {
+				set = queued
+			}
+		default:
+		}
+		depotSets <- set
+	}
+	sender.Go(func() {
+		defer close(depotSets)
+		heartbeats.Run(ctx)
+	})
+	sender.Go(func() {
+		for set := range depotSets {
+			if err := n.directory.updateDepotSet(set); err != nil {
+				n.logger.Warn("cannot store the cluster's depot set", "error", err)
+			}
+		}
+	})
 	sender.Go(func() { n.repeatRetirements(ctx, newEpochs) })
 	sender.Go(func() { logExcess(ctx, server, n.logger) })
 	sender.Go(func() { server.RecordRates(ctx, func() []exnode.Depot { return n.listProbeTargets(ctx) }) })
@@ -135,6 +157,7 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 				FileSystemId: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes, HasStalledRead: status.HasStalledRead,
 				ActiveTransfers: uint32(status.ActiveTransfers), LinkRate: status.LinkRate,
 				Cache: n.advertiseCache(status.Cache), InboundBytes: status.InboundBytes, OutboundBytes: status.OutboundBytes,
+				FencedEpoch: server.GetEpochFence().GetFencedEpoch(),
 			}
 			if status.Damage.Count > 0 {
 				request.DamagedAllocations, request.LastDamageAgeNanos = status.Damage.Count, int64(time.Since(status.Damage.LastAt))

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -39,6 +40,27 @@ func (d Directory) raiseEpoch(epoch uint64) (isNew bool, _ error) {
 	return true, jsonfile.Write(d.resolvePath(epochFile), epochRecord{Version: formatVersion, Epoch: epoch})
 }
 
+// depotSetRecord tells a restore or recovery of the sites that are newer than its catalog.
+type depotSetRecord struct {
+	Version int          `json:"version"`
+	Set     *pb.DepotSet `json:"set"`
+}
+
+func (d Directory) loadDepotSet() (*pb.DepotSet, error) {
+	var record depotSetRecord
+	err := d.loadRecord(depotSetFile, &record)
+	return record.Set, err
+}
+
+// updateDepotSet ignores the set of a manager that lags.
+func (d Directory) updateDepotSet(set *pb.DepotSet) error {
+	stored, _ := d.loadDepotSet() // an unreadable one is replaced
+	if set.GetRevision() < stored.GetRevision() || bytes.Equal(set.GetDigest(), stored.GetDigest()) {
+		return nil
+	}
+	return d.saveRecord(depotSetFile, depotSetRecord{Version: formatVersion, Set: set})
+}
+
 // managerListService implements pbconnect.ManagerListServiceHandler for a depot.
 type managerListService struct {
 	directory     Directory
@@ -70,6 +92,9 @@ func (s *managerListService) ListKnownManagers(
 	response := &pb.ListKnownManagersResponse{Addresses: known.Managers, Epoch: epoch, LiveEpoch: s.fence.GetLiveEpoch()}
 	if request.GetIncludeRevokedNames() {
 		response.RevokedNames = known.Revoked
+		if response.DepotSet, err = s.directory.loadDepotSet(); err != nil {
+			return nil, err
+		}
 	}
 	if request.GetCheckReadiness() {
 		response.HasReadyManager = s.hasReadyManager(ctx, known.Managers)
@@ -93,6 +118,9 @@ func (s *managerListService) updatePromise(requested *pb.EpochPromise, heardEpoc
 	}
 	if err == nil && requested != nil { // also for a repeated request, whose first sync may have failed
 		err = platform.SyncDirectory(string(s.directory))
+	}
+	if err == nil {
+		s.fence.RecordPromise(stored.Epoch, requested != nil && requested.GetActivationId() == stored.ActivationID)
 	}
 	return &pb.EpochPromise{Epoch: stored.Epoch, ActivationId: stored.ActivationID}, err
 }

@@ -119,7 +119,7 @@ func (d Directory) Join(ctx context.Context, options JoinOptions) error {
 	if config.Role == identity.RoleManager {
 		err = d.writeSecret(authorityFile, membership.AuthorityBundle)
 	} else {
-		err = d.savePeers(newPeers(membership.Managers))
+		err = errors.Join(d.removeClusterRecords(), d.savePeers(newPeers(membership.Managers)))
 	}
 	if err := errors.Join(err, d.writeSecret(credentialsFile, membership.Bundle)); err != nil {
 		return err
@@ -128,6 +128,16 @@ func (d Directory) Join(ctx context.Context, options JoinOptions) error {
 		return err
 	}
 	return os.Remove(d.resolvePath(joinKeyFile))
+}
+
+// removeClusterRecords deletes what a former depot in d has learned, perhaps from another cluster. Heartbeats replace it.
+func (d Directory) removeClusterRecords() error {
+	for _, name := range []string{epochFile, promiseFile, depotSetFile} {
+		if err := os.Remove(d.resolvePath(name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // ensureJoinKey stores the node's key before the token is used, so that a join that fails afterwards can be repeated.

@@ -50,6 +50,7 @@ var rpcRules = map[protoreflect.Name]accessRule{
 	"GetGroupStatus":      {identity.RoleManager, slices.Concat(usersOnly, managersOnly)},
 	"LeaseService":        {identity.RoleManager, managersOnly},
 	"ReachabilityService": {identity.RoleManager, managersOnly},
+	"DepotContactService": {identity.RoleManager, managersOnly},
 	"RepairService":       {identity.RoleManager, managersOnly},
 	"ConfirmModes":        {identity.RoleManager, adminsOnly}, // an empty request confirms the modes of all users
 	"RetirementService":   {identity.RoleManager, []identity.Role{identity.RoleDepot}},

@@ -19,6 +19,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"strconv"
 	"time"
 
@@ -66,6 +67,8 @@ const (
 type Client struct {
 	// GetEpoch, if set before the first request, returns the catalog epoch on which the caller's frees rest.
 	GetEpoch func() uint64
+	// CheckFree, if set before the first request, must succeed before each request of [wire.FencedProcedures].
+	CheckFree func(context.Context) error
 
 	// Each kind of traffic has its own connections: control requests never
 	// queue behind data, and data connections keep their congestion windows.
@@ -142,6 +145,11 @@ func newProcedure[Request, Response any](c *Client, depot exnode.Depot, procedur
 }
 
 func callUnary[Response, Request any](ctx context.Context, c *Client, depot exnode.Depot, procedure string, request *Request) (*Response, error) {
+	if c.CheckFree != nil && slices.Contains(wire.FencedProcedures, procedure) {
+		if err := c.CheckFree(ctx); err != nil {
+			return nil, err
+		}
+	}
 	response, err := newProcedure[Request, Response](c, depot, procedure).CallUnary(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, classifyCallError(ctx, depot, err)

@@ -48,6 +48,8 @@ type Catalog struct {
 	commands  *fairqueue.Queue[pacing.CommandFlow]
 	reads     *fairqueue.Queue[string] // by user
 	diskGuard *diskGuard               // may be nil
+
+	confirmNotReplaced func(context.Context) error // may be nil
 }
 
 // New returns a Catalog. The store must be the state machine of log.
@@ -86,6 +88,9 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 	if err := c.checkDiskSpace(ctx, command); err != nil {
 		return nil, err
 	}
+	if err := c.checkNotReplaced(ctx, command); err != nil {
+		return nil, err
+	}
 	if pacing.IsBackgroundCommand(command) && isPaced(ctx) {
 		command.BatchDivisor = uint32(c.store.pacer.GetBatchDivisor(pacing.GetQueueUser(command), time.Now()))
 	}
@@ -105,6 +110,9 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 	result := applied.Value.(*pb.CommandResult)
 	if code := result.GetErrorCode(); code != 0 {
 		return nil, connect.NewError(connect.Code(code), errors.New(result.GetErrorMessage()))
+	}
+	if err := c.checkNotReplaced(ctx, command); err != nil {
+		return nil, err
 	}
 	return result, nil
 }

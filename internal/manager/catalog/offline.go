@@ -36,8 +36,8 @@ func (s *Store) AcceptRows() (admin identity.Identity, _ error) {
 }
 
 // CompleteActivation follows the start of an epoch, and returns those of the revoked names that were still valid.
-// It also closes every user's entries to the others.
-func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand) (names []string, _ error) {
+// It also closes every user's entries to the others, and marks the depots with absentNumbers as absent.
+func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand, absentNumbers ...uint32) (names []string, _ error) {
 	err := s.changeOffline(func(t *transaction) error {
 		isRevoked := map[string]bool{}
 		for name, err := range t.ScanRevokedNames() {
@@ -46,6 +46,7 @@ func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand) (na
 			}
 		}
 		names = slices.DeleteFunc(slices.Clone(revocations.GetNames()), func(name string) bool { return isRevoked[name] })
+		t.SetDepotsAbsent(absentNumbers, true)
 		t.FirstReadDay = 0 // later reads are lost
 		if err := t.SuspendModes(); err != nil {
 			return err

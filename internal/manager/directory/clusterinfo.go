@@ -27,7 +27,10 @@ func (s *Service) describeCluster(request *pb.HeartbeatRequest) *pb.ClusterInfo 
 	if s.GetEpoch != nil {
 		cluster.Epoch = s.GetEpoch()
 	}
-	hash := sha256.Sum256(fmt.Append(nil, cluster.GetManagerAddresses(), cluster.GetEpoch()))
+	if s.GetDepotSet != nil {
+		cluster.DepotSet = s.GetDepotSet()
+	}
+	hash := sha256.Sum256(fmt.Append(nil, cluster.GetManagerAddresses(), cluster.GetEpoch(), cluster.GetDepotSet().GetDigest()))
 	cluster.Digest = append(binary.AppendUvarint(incarnation, uint64(sentCount)), hash[:16]...)
 	return cluster
 }

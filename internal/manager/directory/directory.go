@@ -220,8 +220,12 @@ func (d *Directory) advanceTick() {
 			d.markOffline(id, reasonRenewalFailing)
 		}
 	}
-	target := min(max(time.Duration(activeCount)*intervalPerDepot, minHeartbeatInterval), maxHeartbeatInterval)
-	d.heartbeatInterval = max(target, d.heartbeatInterval-maxIntervalDecrease)
+	d.heartbeatInterval = max(ComputeHeartbeatInterval(activeCount), d.heartbeatInterval-maxIntervalDecrease)
+}
+
+// ComputeHeartbeatInterval returns how often each of depotCount depots reports its status.
+func ComputeHeartbeatInterval(depotCount int) time.Duration {
+	return min(max(time.Duration(depotCount)*intervalPerDepot, minHeartbeatInterval), maxHeartbeatInterval)
 }
 
 // markOnline leaves a depot that has sent no heartbeat neither online nor offline.

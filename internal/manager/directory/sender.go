@@ -30,7 +30,7 @@ const (
 	maxResponseBytes = 4 << 20
 )
 
-// Sender sends one depot's heartbeats to every manager. All fields but Announcements, OnEpoch, OnLiveEpoch and Links are required.
+// Sender sends one depot's heartbeats to every manager. All fields but Announcements, OnEpoch, OnDepotSet, OnLiveEpoch and Links are required.
 type Sender struct {
 	Dialer  transport.Dialer
 	Secret  exnode.DepotSecret
@@ -41,11 +41,12 @@ type Sender struct {
 	Managers []string
 	// Announcements delivers the lists that an [Announcer] has sent.
 	Announcements <-chan []string
-	// OnManagersChanged, OnRevocations and OnEpoch receive what the replies say. They are
+	// OnManagersChanged, OnRevocations, OnEpoch and OnDepotSet receive what the replies say. They are
 	// never called concurrently. OnRevocations gets the names that may be new.
 	OnManagersChanged func(addresses []string)
 	OnRevocations     func(names []string)
 	OnEpoch           func(epoch uint64)
+	OnDepotSet        func(*pb.DepotSet)
 	// OnLiveEpoch receives the highest epoch of the managers that answer, or zero if none does.
 	OnLiveEpoch func(epoch uint64)
 	// Links, if set, applies the limits of a late repair. Its methods are called concurrently.
@@ -121,6 +122,9 @@ func (s *senderSession) applyUpdate(ctx context.Context, update clusterUpdate) {
 	s.updateManagers(ctx)
 	if update.cluster != nil && s.OnEpoch != nil {
 		s.OnEpoch(update.cluster.GetEpoch())
+	}
+	if set := update.cluster.GetDepotSet(); set != nil && s.OnDepotSet != nil {
+		s.OnDepotSet(set)
 	}
 }
 

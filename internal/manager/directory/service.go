@@ -25,6 +25,10 @@ type Service struct {
 	ListManagers func() []string
 	// GetEpoch, if set, returns the epoch of the catalog.
 	GetEpoch func() uint64
+	// GetDepotSet, if set, returns the set that depots store for a restore or recovery.
+	GetDepotSet func() *pb.DepotSet
+	// OnHeartbeat, if set, receives each accepted heartbeat. Its result is called before the reply.
+	OnHeartbeat func(identity.Identity, *pb.HeartbeatRequest) (onReply func())
 	// ListDepots returns the depots in the catalog.
 	ListDepots func() []*pb.DepotInfo
 	// GetRegisteredAddress, if set, returns the address of a depot in the catalog, or "".
@@ -59,6 +63,9 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 		return nil, connect.NewError(connect.CodeAlreadyExists, err)
 	}
 	s.watchConnection(ctx, beat.depot.ID, recorded)
+	if s.OnHeartbeat != nil {
+		defer s.OnHeartbeat(transport.GetPeer(ctx), request)()
+	}
 	response := &pb.HeartbeatResponse{Problem: s.Directory.Get(beat.depot.ID).DescribeProblem(s.GetMinLease())}
 	if !beat.isReplyDelayed {
 		response.Cluster = cluster

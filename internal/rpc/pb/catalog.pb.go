@@ -1556,10 +1556,13 @@ func (x *RegisterDepotsCommand) GetNonemptyDepotIds() [][]byte {
 
 // ForgetDepotsCommand hides those of the depots that list no replica, until they register again.
 type ForgetDepotsCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DepotNumbers  []uint32               `protobuf:"varint,1,rep,packed,name=depot_numbers,json=depotNumbers,proto3" json:"depot_numbers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	DepotNumbers []uint32               `protobuf:"varint,1,rep,packed,name=depot_numbers,json=depotNumbers,proto3" json:"depot_numbers,omitempty"`
+	// These only set and clear DepotRecord.absent.
+	AbsentDepotNumbers   []uint32 `protobuf:"varint,2,rep,packed,name=absent_depot_numbers,json=absentDepotNumbers,proto3" json:"absent_depot_numbers,omitempty"`
+	ReturnedDepotNumbers []uint32 `protobuf:"varint,3,rep,packed,name=returned_depot_numbers,json=returnedDepotNumbers,proto3" json:"returned_depot_numbers,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ForgetDepotsCommand) Reset() {
@@ -1595,6 +1598,20 @@ func (*ForgetDepotsCommand) Descriptor() ([]byte, []int) {
 func (x *ForgetDepotsCommand) GetDepotNumbers() []uint32 {
 	if x != nil {
 		return x.DepotNumbers
+	}
+	return nil
+}
+
+func (x *ForgetDepotsCommand) GetAbsentDepotNumbers() []uint32 {
+	if x != nil {
+		return x.AbsentDepotNumbers
+	}
+	return nil
+}
+
+func (x *ForgetDepotsCommand) GetReturnedDepotNumbers() []uint32 {
+	if x != nil {
+		return x.ReturnedDepotNumbers
 	}
 	return nil
 }
@@ -2698,6 +2715,7 @@ type DepotRecord struct {
 	NodeName       string                 `protobuf:"bytes,4,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"` // in its certificate; empty until a heartbeat has supplied it
 	Forgotten      bool                   `protobuf:"varint,10,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	ForgottenEpoch uint64                 `protobuf:"varint,11,opt,name=forgotten_epoch,json=forgottenEpoch,proto3" json:"forgotten_epoch,omitempty"` // of the catalog
+	Absent         bool                   `protobuf:"varint,12,opt,name=absent,proto3" json:"absent,omitempty"`                                       // it has been silent for long, and is in no DepotSet
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2772,6 +2790,13 @@ func (x *DepotRecord) GetForgottenEpoch() uint64 {
 		return x.ForgottenEpoch
 	}
 	return 0
+}
+
+func (x *DepotRecord) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
 }
 
 type EntryRecord struct {
@@ -5119,9 +5144,11 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\"v\n" +
 	"\x15RegisterDepotsCommand\x12/\n" +
 	"\x06depots\x18\x01 \x03(\v2\x17.depotfs.v1.DepotRecordR\x06depots\x12,\n" +
-	"\x12nonempty_depot_ids\x18\x02 \x03(\fR\x10nonemptyDepotIds\":\n" +
+	"\x12nonempty_depot_ids\x18\x02 \x03(\fR\x10nonemptyDepotIds\"\xa2\x01\n" +
 	"\x13ForgetDepotsCommand\x12#\n" +
-	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"\xb3\x01\n" +
+	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\x120\n" +
+	"\x14absent_depot_numbers\x18\x02 \x03(\rR\x12absentDepotNumbers\x124\n" +
+	"\x16returned_depot_numbers\x18\x03 \x03(\rR\x14returnedDepotNumbers\"\xb3\x01\n" +
 	"\x17SetAuditBacklogsCommand\x12G\n" +
 	"\bbacklogs\x18\x01 \x03(\v2+.depotfs.v1.SetAuditBacklogsCommand.BacklogR\bbacklogs\x1aO\n" +
 	"\aBacklog\x12!\n" +
@@ -5241,7 +5268,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fReplicaAddition\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12!\n" +
-	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\xde\x01\n" +
+	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\xf6\x01\n" +
 	"\vDepotRecord\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12&\n" +
 	"\x0fmax_lease_nanos\x18\x02 \x01(\x03R\rmaxLeaseNanos\x12\x1a\n" +
@@ -5249,7 +5276,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
 	"\tforgotten\x18\n" +
 	" \x01(\bR\tforgotten\x12'\n" +
-	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xfa\x04\n" +
+	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\x12\x16\n" +
+	"\x06absent\x18\f \x01(\bR\x06absent\"\xfa\x04\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +

@@ -223,6 +223,7 @@ type ListKnownManagersResponse struct {
 	RevokedNames    []string               `protobuf:"bytes,5,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`               // every ClusterInfo.revoked_names that the depot has received
 	Promise         *EpochPromise          `protobuf:"bytes,160,opt,name=promise,proto3" json:"promise,omitempty"`                                           // the last one that it has stored
 	HasReadyManager bool                   `protobuf:"varint,161,opt,name=has_ready_manager,json=hasReadyManager,proto3" json:"has_ready_manager,omitempty"` // one of addresses has just served it a linearizable read
+	DepotSet        *DepotSet              `protobuf:"bytes,162,opt,name=depot_set,json=depotSet,proto3" json:"depot_set,omitempty"`                         // with include_revoked_names: the newest that it has received
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -299,6 +300,82 @@ func (x *ListKnownManagersResponse) GetHasReadyManager() bool {
 	return false
 }
 
+func (x *ListKnownManagersResponse) GetDepotSet() *DepotSet {
+	if x != nil {
+		return x.DepotSet
+	}
+	return nil
+}
+
+// DepotSet is the depots that count for the activation of a restore or recovery.
+type DepotSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`                               // of a catalog that had this set
+	MinSiteCount  uint32                 `protobuf:"varint,2,opt,name=min_site_count,json=minSiteCount,proto3" json:"min_site_count,omitempty"` // k
+	Sites         []*DepotSet_Site       `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`                                      // in order of name
+	Digest        []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`                                    // of min_site_count and sites
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepotSet) Reset() {
+	*x = DepotSet{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepotSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepotSet) ProtoMessage() {}
+
+func (x *DepotSet) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepotSet.ProtoReflect.Descriptor instead.
+func (*DepotSet) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DepotSet) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *DepotSet) GetMinSiteCount() uint32 {
+	if x != nil {
+		return x.MinSiteCount
+	}
+	return 0
+}
+
+func (x *DepotSet) GetSites() []*DepotSet_Site {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *DepotSet) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type ListProbeTargetsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // of the caller
@@ -308,7 +385,7 @@ type ListProbeTargetsRequest struct {
 
 func (x *ListProbeTargetsRequest) Reset() {
 	*x = ListProbeTargetsRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +397,7 @@ func (x *ListProbeTargetsRequest) String() string {
 func (*ListProbeTargetsRequest) ProtoMessage() {}
 
 func (x *ListProbeTargetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +410,7 @@ func (x *ListProbeTargetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProbeTargetsRequest.ProtoReflect.Descriptor instead.
 func (*ListProbeTargetsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListProbeTargetsRequest) GetAddress() string {
@@ -352,7 +429,7 @@ type ListProbeTargetsResponse struct {
 
 func (x *ListProbeTargetsResponse) Reset() {
 	*x = ListProbeTargetsResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +441,7 @@ func (x *ListProbeTargetsResponse) String() string {
 func (*ListProbeTargetsResponse) ProtoMessage() {}
 
 func (x *ListProbeTargetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +454,7 @@ func (x *ListProbeTargetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProbeTargetsResponse.ProtoReflect.Descriptor instead.
 func (*ListProbeTargetsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListProbeTargetsResponse) GetTargets() []*Depot {
@@ -395,7 +472,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +484,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +497,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 type ListNodesResponse struct {
@@ -432,7 +509,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +521,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +534,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
@@ -501,13 +578,14 @@ type HeartbeatRequest struct {
 	UsedLinks          []*SiteLink `protobuf:"bytes,150,rep,name=used_links,json=usedLinks,proto3" json:"used_links,omitempty"`                              // the limited links across which users have lately transferred
 	RevokedNamesDigest []byte      `protobuf:"bytes,270,opt,name=revoked_names_digest,json=revokedNamesDigest,proto3" json:"revoked_names_digest,omitempty"` // of those that this process has received from any manager
 	IsMostlyStopped    bool        `protobuf:"varint,271,opt,name=is_mostly_stopped,json=isMostlyStopped,proto3" json:"is_mostly_stopped,omitempty"`         // the process has lately been stopped for seconds at a time, most of the time
+	FencedEpoch        uint64      `protobuf:"varint,272,opt,name=fenced_epoch,json=fencedEpoch,proto3" json:"fenced_epoch,omitempty"`                       // this heartbeat supports no catalog of an earlier epoch
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +597,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +610,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatRequest) GetDepotSecret() []byte {
@@ -731,6 +809,13 @@ func (x *HeartbeatRequest) GetIsMostlyStopped() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetFencedEpoch() uint64 {
+	if x != nil {
+		return x.FencedEpoch
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`                           // unset if cluster_digest is current
@@ -742,7 +827,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +839,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +852,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatResponse) GetCluster() *ClusterInfo {
@@ -798,13 +883,14 @@ type ClusterInfo struct {
 	ManagerAddresses []string               `protobuf:"bytes,2,rep,name=manager_addresses,json=managerAddresses,proto3" json:"manager_addresses,omitempty"`
 	RevokedNames     []string               `protobuf:"bytes,3,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"` // a bounded number of those that the depot may lack
 	Epoch            uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                                  // of the catalog; each restore or recovery raises it
+	DepotSet         *DepotSet              `protobuf:"bytes,5,opt,name=depot_set,json=depotSet,proto3" json:"depot_set,omitempty"`             // unset while a restore or recovery is staged
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[11]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +902,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[11]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +915,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClusterInfo) GetDigest() []byte {
@@ -860,6 +946,65 @@ func (x *ClusterInfo) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *ClusterInfo) GetDepotSet() *DepotSet {
+	if x != nil {
+		return x.DepotSet
+	}
+	return nil
+}
+
+type DepotSet_Site struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	NameHashes    []uint32               `protobuf:"fixed32,2,rep,packed,name=name_hashes,json=nameHashes,proto3" json:"name_hashes,omitempty"` // of the depots' node names, ascending
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepotSet_Site) Reset() {
+	*x = DepotSet_Site{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepotSet_Site) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepotSet_Site) ProtoMessage() {}
+
+func (x *DepotSet_Site) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepotSet_Site.ProtoReflect.Descriptor instead.
+func (*DepotSet_Site) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *DepotSet_Site) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DepotSet_Site) GetNameHashes() []uint32 {
+	if x != nil {
+		return x.NameHashes
+	}
+	return nil
+}
+
 type ListNodesResponse_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -870,7 +1015,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[12]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1027,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[12]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1040,7 @@ func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{8, 0}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *ListNodesResponse_Node) GetAddress() string {
@@ -927,7 +1072,7 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x0fcheck_readiness\x18\xa1\x01 \x01(\bR\x0echeckReadinessJ\x04\b\x01\x10\x02\"I\n" +
 	"\fEpochPromise\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
-	"\ractivation_id\x18\x02 \x01(\tR\factivationId\"\xfb\x01\n" +
+	"\ractivation_id\x18\x02 \x01(\tR\factivationId\"\xaf\x02\n" +
 	"\x19ListKnownManagersResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -935,7 +1080,17 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"live_epoch\x18\x03 \x01(\x04R\tliveEpoch\x12#\n" +
 	"\rrevoked_names\x18\x05 \x03(\tR\frevokedNames\x123\n" +
 	"\apromise\x18\xa0\x01 \x01(\v2\x18.depotfs.v1.EpochPromiseR\apromise\x12+\n" +
-	"\x11has_ready_manager\x18\xa1\x01 \x01(\bR\x0fhasReadyManagerJ\x04\b\x04\x10\x05\"3\n" +
+	"\x11has_ready_manager\x18\xa1\x01 \x01(\bR\x0fhasReadyManager\x122\n" +
+	"\tdepot_set\x18\xa2\x01 \x01(\v2\x14.depotfs.v1.DepotSetR\bdepotSetJ\x04\b\x04\x10\x05\"\xd2\x01\n" +
+	"\bDepotSet\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
+	"\x0emin_site_count\x18\x02 \x01(\rR\fminSiteCount\x12/\n" +
+	"\x05sites\x18\x03 \x03(\v2\x19.depotfs.v1.DepotSet.SiteR\x05sites\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x1a;\n" +
+	"\x04Site\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vname_hashes\x18\x02 \x03(\aR\n" +
+	"nameHashes\"3\n" +
 	"\x17ListProbeTargetsRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"G\n" +
 	"\x18ListProbeTargetsResponse\x12+\n" +
@@ -946,7 +1101,7 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x04Node\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_manager\x18\x02 \x01(\bR\tisManager\"\xe0\b\n" +
+	"is_manager\x18\x02 \x01(\bR\tisManager\"\x84\t\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -979,17 +1134,19 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"used_links\x18\x96\x01 \x03(\v2\x14.depotfs.v1.SiteLinkR\tusedLinks\x121\n" +
 	"\x14revoked_names_digest\x18\x8e\x02 \x01(\fR\x12revokedNamesDigest\x12+\n" +
-	"\x11is_mostly_stopped\x18\x8f\x02 \x01(\bR\x0fisMostlyStopped\"\x99\x01\n" +
+	"\x11is_mostly_stopped\x18\x8f\x02 \x01(\bR\x0fisMostlyStopped\x12\"\n" +
+	"\ffenced_epoch\x18\x90\x02 \x01(\x04R\vfencedEpoch\"\x99\x01\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x127\n" +
 	"\vlink_limits\x18\x96\x01 \x03(\v2\x15.depotfs.v1.LinkLimitR\n" +
-	"linkLimits\"\x8d\x01\n" +
+	"linkLimits\"\xc0\x01\n" +
 	"\vClusterInfo\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12+\n" +
 	"\x11manager_addresses\x18\x02 \x03(\tR\x10managerAddresses\x12#\n" +
 	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch2\x85\x02\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x121\n" +
+	"\tdepot_set\x18\x05 \x01(\v2\x14.depotfs.v1.DepotSetR\bdepotSet2\x85\x02\n" +
 	"\x10DirectoryService\x12H\n" +
 	"\tHeartbeat\x12\x1c.depotfs.v1.HeartbeatRequest\x1a\x1d.depotfs.v1.HeartbeatResponse\x12H\n" +
 	"\tListNodes\x12\x1c.depotfs.v1.ListNodesRequest\x1a\x1d.depotfs.v1.ListNodesResponse\x12]\n" +
@@ -1010,50 +1167,55 @@ func file_depotfs_v1_directory_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_directory_proto_rawDescData
 }
 
-var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_depotfs_v1_directory_proto_goTypes = []any{
 	(*AnnounceManagersRequest)(nil),   // 0: depotfs.v1.AnnounceManagersRequest
 	(*AnnounceManagersResponse)(nil),  // 1: depotfs.v1.AnnounceManagersResponse
 	(*ListKnownManagersRequest)(nil),  // 2: depotfs.v1.ListKnownManagersRequest
 	(*EpochPromise)(nil),              // 3: depotfs.v1.EpochPromise
 	(*ListKnownManagersResponse)(nil), // 4: depotfs.v1.ListKnownManagersResponse
-	(*ListProbeTargetsRequest)(nil),   // 5: depotfs.v1.ListProbeTargetsRequest
-	(*ListProbeTargetsResponse)(nil),  // 6: depotfs.v1.ListProbeTargetsResponse
-	(*ListNodesRequest)(nil),          // 7: depotfs.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),         // 8: depotfs.v1.ListNodesResponse
-	(*HeartbeatRequest)(nil),          // 9: depotfs.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),         // 10: depotfs.v1.HeartbeatResponse
-	(*ClusterInfo)(nil),               // 11: depotfs.v1.ClusterInfo
-	(*ListNodesResponse_Node)(nil),    // 12: depotfs.v1.ListNodesResponse.Node
-	(*Depot)(nil),                     // 13: depotfs.v1.Depot
-	(*CacheStatus)(nil),               // 14: depotfs.v1.CacheStatus
-	(*SiteLink)(nil),                  // 15: depotfs.v1.SiteLink
-	(*LinkLimit)(nil),                 // 16: depotfs.v1.LinkLimit
+	(*DepotSet)(nil),                  // 5: depotfs.v1.DepotSet
+	(*ListProbeTargetsRequest)(nil),   // 6: depotfs.v1.ListProbeTargetsRequest
+	(*ListProbeTargetsResponse)(nil),  // 7: depotfs.v1.ListProbeTargetsResponse
+	(*ListNodesRequest)(nil),          // 8: depotfs.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 9: depotfs.v1.ListNodesResponse
+	(*HeartbeatRequest)(nil),          // 10: depotfs.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),         // 11: depotfs.v1.HeartbeatResponse
+	(*ClusterInfo)(nil),               // 12: depotfs.v1.ClusterInfo
+	(*DepotSet_Site)(nil),             // 13: depotfs.v1.DepotSet.Site
+	(*ListNodesResponse_Node)(nil),    // 14: depotfs.v1.ListNodesResponse.Node
+	(*Depot)(nil),                     // 15: depotfs.v1.Depot
+	(*CacheStatus)(nil),               // 16: depotfs.v1.CacheStatus
+	(*SiteLink)(nil),                  // 17: depotfs.v1.SiteLink
+	(*LinkLimit)(nil),                 // 18: depotfs.v1.LinkLimit
 }
 var file_depotfs_v1_directory_proto_depIdxs = []int32{
 	3,  // 0: depotfs.v1.ListKnownManagersRequest.promise:type_name -> depotfs.v1.EpochPromise
 	3,  // 1: depotfs.v1.ListKnownManagersResponse.promise:type_name -> depotfs.v1.EpochPromise
-	13, // 2: depotfs.v1.ListProbeTargetsResponse.targets:type_name -> depotfs.v1.Depot
-	12, // 3: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
-	14, // 4: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
-	15, // 5: depotfs.v1.HeartbeatRequest.used_links:type_name -> depotfs.v1.SiteLink
-	11, // 6: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
-	16, // 7: depotfs.v1.HeartbeatResponse.link_limits:type_name -> depotfs.v1.LinkLimit
-	9,  // 8: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
-	7,  // 9: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
-	5,  // 10: depotfs.v1.DirectoryService.ListProbeTargets:input_type -> depotfs.v1.ListProbeTargetsRequest
-	0,  // 11: depotfs.v1.ManagerListService.AnnounceManagers:input_type -> depotfs.v1.AnnounceManagersRequest
-	2,  // 12: depotfs.v1.ManagerListService.ListKnownManagers:input_type -> depotfs.v1.ListKnownManagersRequest
-	10, // 13: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
-	8,  // 14: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
-	6,  // 15: depotfs.v1.DirectoryService.ListProbeTargets:output_type -> depotfs.v1.ListProbeTargetsResponse
-	1,  // 16: depotfs.v1.ManagerListService.AnnounceManagers:output_type -> depotfs.v1.AnnounceManagersResponse
-	4,  // 17: depotfs.v1.ManagerListService.ListKnownManagers:output_type -> depotfs.v1.ListKnownManagersResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 2: depotfs.v1.ListKnownManagersResponse.depot_set:type_name -> depotfs.v1.DepotSet
+	13, // 3: depotfs.v1.DepotSet.sites:type_name -> depotfs.v1.DepotSet.Site
+	15, // 4: depotfs.v1.ListProbeTargetsResponse.targets:type_name -> depotfs.v1.Depot
+	14, // 5: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
+	16, // 6: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
+	17, // 7: depotfs.v1.HeartbeatRequest.used_links:type_name -> depotfs.v1.SiteLink
+	12, // 8: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
+	18, // 9: depotfs.v1.HeartbeatResponse.link_limits:type_name -> depotfs.v1.LinkLimit
+	5,  // 10: depotfs.v1.ClusterInfo.depot_set:type_name -> depotfs.v1.DepotSet
+	10, // 11: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
+	8,  // 12: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
+	6,  // 13: depotfs.v1.DirectoryService.ListProbeTargets:input_type -> depotfs.v1.ListProbeTargetsRequest
+	0,  // 14: depotfs.v1.ManagerListService.AnnounceManagers:input_type -> depotfs.v1.AnnounceManagersRequest
+	2,  // 15: depotfs.v1.ManagerListService.ListKnownManagers:input_type -> depotfs.v1.ListKnownManagersRequest
+	11, // 16: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
+	9,  // 17: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
+	7,  // 18: depotfs.v1.DirectoryService.ListProbeTargets:output_type -> depotfs.v1.ListProbeTargetsResponse
+	1,  // 19: depotfs.v1.ManagerListService.AnnounceManagers:output_type -> depotfs.v1.AnnounceManagersResponse
+	4,  // 20: depotfs.v1.ManagerListService.ListKnownManagers:output_type -> depotfs.v1.ListKnownManagersResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_directory_proto_init() }
@@ -1069,7 +1231,7 @@ func file_depotfs_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_directory_proto_rawDesc), len(file_depotfs_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

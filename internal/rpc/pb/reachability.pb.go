@@ -21,6 +21,154 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ListDepotContactsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDepotContactsRequest) Reset() {
+	*x = ListDepotContactsRequest{}
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDepotContactsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDepotContactsRequest) ProtoMessage() {}
+
+func (x *ListDepotContactsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDepotContactsRequest.ProtoReflect.Descriptor instead.
+func (*ListDepotContactsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{0}
+}
+
+type ListDepotContactsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Contacts      []*DepotContact        `protobuf:"bytes,1,rep,name=contacts,proto3" json:"contacts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDepotContactsResponse) Reset() {
+	*x = ListDepotContactsResponse{}
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDepotContactsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDepotContactsResponse) ProtoMessage() {}
+
+func (x *ListDepotContactsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDepotContactsResponse.ProtoReflect.Descriptor instead.
+func (*ListDepotContactsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListDepotContactsResponse) GetContacts() []*DepotContact {
+	if x != nil {
+		return x.Contacts
+	}
+	return nil
+}
+
+type DepotContact struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	NameHash      uint32                 `protobuf:"fixed32,2,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`         // as in DepotSet
+	AgeNanos      int64                  `protobuf:"varint,3,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`          // at most
+	FencedEpoch   uint64                 `protobuf:"varint,4,opt,name=fenced_epoch,json=fencedEpoch,proto3" json:"fenced_epoch,omitempty"` // as in HeartbeatRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepotContact) Reset() {
+	*x = DepotContact{}
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepotContact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepotContact) ProtoMessage() {}
+
+func (x *DepotContact) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepotContact.ProtoReflect.Descriptor instead.
+func (*DepotContact) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DepotContact) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *DepotContact) GetNameHash() uint32 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+func (x *DepotContact) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
+func (x *DepotContact) GetFencedEpoch() uint64 {
+	if x != nil {
+		return x.FencedEpoch
+	}
+	return 0
+}
+
 type ProbeDepotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DepotNumbers  []uint32               `protobuf:"varint,1,rep,packed,name=depot_numbers,json=depotNumbers,proto3" json:"depot_numbers,omitempty"` // unregistered ones are ignored
@@ -31,7 +179,7 @@ type ProbeDepotsRequest struct {
 
 func (x *ProbeDepotsRequest) Reset() {
 	*x = ProbeDepotsRequest{}
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[0]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +191,7 @@ func (x *ProbeDepotsRequest) String() string {
 func (*ProbeDepotsRequest) ProtoMessage() {}
 
 func (x *ProbeDepotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[0]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +204,7 @@ func (x *ProbeDepotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDepotsRequest.ProtoReflect.Descriptor instead.
 func (*ProbeDepotsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{0}
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProbeDepotsRequest) GetDepotNumbers() []uint32 {
@@ -86,7 +234,7 @@ type ProbeDepotsResponse struct {
 
 func (x *ProbeDepotsResponse) Reset() {
 	*x = ProbeDepotsResponse{}
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[1]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +246,7 @@ func (x *ProbeDepotsResponse) String() string {
 func (*ProbeDepotsResponse) ProtoMessage() {}
 
 func (x *ProbeDepotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[1]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +259,7 @@ func (x *ProbeDepotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDepotsResponse.ProtoReflect.Descriptor instead.
 func (*ProbeDepotsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{1}
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProbeDepotsResponse) GetConnectedDepotNumbers() []uint32 {
@@ -158,7 +306,7 @@ type RelayHeartbeatsRequest struct {
 
 func (x *RelayHeartbeatsRequest) Reset() {
 	*x = RelayHeartbeatsRequest{}
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[2]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +318,7 @@ func (x *RelayHeartbeatsRequest) String() string {
 func (*RelayHeartbeatsRequest) ProtoMessage() {}
 
 func (x *RelayHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[2]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +331,7 @@ func (x *RelayHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*RelayHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RelayHeartbeatsRequest) GetDepotIds() [][]byte {
@@ -203,7 +351,7 @@ type RelayHeartbeatsResponse struct {
 
 func (x *RelayHeartbeatsResponse) Reset() {
 	*x = RelayHeartbeatsResponse{}
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[3]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +363,7 @@ func (x *RelayHeartbeatsResponse) String() string {
 func (*RelayHeartbeatsResponse) ProtoMessage() {}
 
 func (x *RelayHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[3]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +376,7 @@ func (x *RelayHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*RelayHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RelayHeartbeatsResponse) GetHeartbeats() []*RelayedHeartbeat {
@@ -256,7 +404,7 @@ type RelayedHeartbeat struct {
 
 func (x *RelayedHeartbeat) Reset() {
 	*x = RelayedHeartbeat{}
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[4]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +416,7 @@ func (x *RelayedHeartbeat) String() string {
 func (*RelayedHeartbeat) ProtoMessage() {}
 
 func (x *RelayedHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_reachability_proto_msgTypes[4]
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +429,7 @@ func (x *RelayedHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedHeartbeat.ProtoReflect.Descriptor instead.
 func (*RelayedHeartbeat) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayedHeartbeat) GetRequest() *HeartbeatRequest {
@@ -310,7 +458,15 @@ var File_depotfs_v1_reachability_proto protoreflect.FileDescriptor
 const file_depotfs_v1_reachability_proto_rawDesc = "" +
 	"\n" +
 	"\x1ddepotfs/v1/reachability.proto\x12\n" +
-	"depotfs.v1\x1a\x1adepotfs/v1/directory.proto\"X\n" +
+	"depotfs.v1\x1a\x1adepotfs/v1/directory.proto\"\x1a\n" +
+	"\x18ListDepotContactsRequest\"Q\n" +
+	"\x19ListDepotContactsResponse\x124\n" +
+	"\bcontacts\x18\x01 \x03(\v2\x18.depotfs.v1.DepotContactR\bcontacts\"\x7f\n" +
+	"\fDepotContact\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
+	"\tname_hash\x18\x02 \x01(\aR\bnameHash\x12\x1b\n" +
+	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12!\n" +
+	"\ffenced_epoch\x18\x04 \x01(\x04R\vfencedEpoch\"X\n" +
 	"\x12ProbeDepotsRequest\x12#\n" +
 	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\x12\x1d\n" +
 	"\n" +
@@ -335,7 +491,9 @@ const file_depotfs_v1_reachability_proto_rawDesc = "" +
 	"\x04site\x18\x03 \x01(\tR\x04site2\xc1\x01\n" +
 	"\x13ReachabilityService\x12N\n" +
 	"\vProbeDepots\x12\x1e.depotfs.v1.ProbeDepotsRequest\x1a\x1f.depotfs.v1.ProbeDepotsResponse\x12Z\n" +
-	"\x0fRelayHeartbeats\x12\".depotfs.v1.RelayHeartbeatsRequest\x1a#.depotfs.v1.RelayHeartbeatsResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\x0fRelayHeartbeats\x12\".depotfs.v1.RelayHeartbeatsRequest\x1a#.depotfs.v1.RelayHeartbeatsResponse2w\n" +
+	"\x13DepotContactService\x12`\n" +
+	"\x11ListDepotContacts\x12$.depotfs.v1.ListDepotContactsRequest\x1a%.depotfs.v1.ListDepotContactsResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_reachability_proto_rawDescOnce sync.Once
@@ -349,27 +507,33 @@ func file_depotfs_v1_reachability_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_reachability_proto_rawDescData
 }
 
-var file_depotfs_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_depotfs_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_depotfs_v1_reachability_proto_goTypes = []any{
-	(*ProbeDepotsRequest)(nil),      // 0: depotfs.v1.ProbeDepotsRequest
-	(*ProbeDepotsResponse)(nil),     // 1: depotfs.v1.ProbeDepotsResponse
-	(*RelayHeartbeatsRequest)(nil),  // 2: depotfs.v1.RelayHeartbeatsRequest
-	(*RelayHeartbeatsResponse)(nil), // 3: depotfs.v1.RelayHeartbeatsResponse
-	(*RelayedHeartbeat)(nil),        // 4: depotfs.v1.RelayedHeartbeat
-	(*HeartbeatRequest)(nil),        // 5: depotfs.v1.HeartbeatRequest
+	(*ListDepotContactsRequest)(nil),  // 0: depotfs.v1.ListDepotContactsRequest
+	(*ListDepotContactsResponse)(nil), // 1: depotfs.v1.ListDepotContactsResponse
+	(*DepotContact)(nil),              // 2: depotfs.v1.DepotContact
+	(*ProbeDepotsRequest)(nil),        // 3: depotfs.v1.ProbeDepotsRequest
+	(*ProbeDepotsResponse)(nil),       // 4: depotfs.v1.ProbeDepotsResponse
+	(*RelayHeartbeatsRequest)(nil),    // 5: depotfs.v1.RelayHeartbeatsRequest
+	(*RelayHeartbeatsResponse)(nil),   // 6: depotfs.v1.RelayHeartbeatsResponse
+	(*RelayedHeartbeat)(nil),          // 7: depotfs.v1.RelayedHeartbeat
+	(*HeartbeatRequest)(nil),          // 8: depotfs.v1.HeartbeatRequest
 }
 var file_depotfs_v1_reachability_proto_depIdxs = []int32{
-	4, // 0: depotfs.v1.RelayHeartbeatsResponse.heartbeats:type_name -> depotfs.v1.RelayedHeartbeat
-	5, // 1: depotfs.v1.RelayedHeartbeat.request:type_name -> depotfs.v1.HeartbeatRequest
-	0, // 2: depotfs.v1.ReachabilityService.ProbeDepots:input_type -> depotfs.v1.ProbeDepotsRequest
-	2, // 3: depotfs.v1.ReachabilityService.RelayHeartbeats:input_type -> depotfs.v1.RelayHeartbeatsRequest
-	1, // 4: depotfs.v1.ReachabilityService.ProbeDepots:output_type -> depotfs.v1.ProbeDepotsResponse
-	3, // 5: depotfs.v1.ReachabilityService.RelayHeartbeats:output_type -> depotfs.v1.RelayHeartbeatsResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: depotfs.v1.ListDepotContactsResponse.contacts:type_name -> depotfs.v1.DepotContact
+	7, // 1: depotfs.v1.RelayHeartbeatsResponse.heartbeats:type_name -> depotfs.v1.RelayedHeartbeat
+	8, // 2: depotfs.v1.RelayedHeartbeat.request:type_name -> depotfs.v1.HeartbeatRequest
+	3, // 3: depotfs.v1.ReachabilityService.ProbeDepots:input_type -> depotfs.v1.ProbeDepotsRequest
+	5, // 4: depotfs.v1.ReachabilityService.RelayHeartbeats:input_type -> depotfs.v1.RelayHeartbeatsRequest
+	0, // 5: depotfs.v1.DepotContactService.ListDepotContacts:input_type -> depotfs.v1.ListDepotContactsRequest
+	4, // 6: depotfs.v1.ReachabilityService.ProbeDepots:output_type -> depotfs.v1.ProbeDepotsResponse
+	6, // 7: depotfs.v1.ReachabilityService.RelayHeartbeats:output_type -> depotfs.v1.RelayHeartbeatsResponse
+	1, // 8: depotfs.v1.DepotContactService.ListDepotContacts:output_type -> depotfs.v1.ListDepotContactsResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_reachability_proto_init() }
@@ -384,9 +548,9 @@ func file_depotfs_v1_reachability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_reachability_proto_rawDesc), len(file_depotfs_v1_reachability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_depotfs_v1_reachability_proto_goTypes,
 		DependencyIndexes: file_depotfs_v1_reachability_proto_depIdxs,

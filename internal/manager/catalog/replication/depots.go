@@ -27,6 +27,8 @@ type Depot struct {
 	// Forgotten means that the depot is gone and lists no replica. Its row stays, so that its number is not reused.
 	Forgotten      bool
 	forgottenEpoch uint64
+	// Absent means that the depot has been silent for long, so that it does not count toward a quorum of the depots.
+	Absent bool
 }
 
 // Encode converts the depot's identity to a message.
@@ -36,7 +38,10 @@ func (d Depot) Encode() *pb.Depot {
 
 // EncodeRecord converts the whole row to a message.
 func (d Depot) EncodeRecord() *pb.DepotRecord {
-	return &pb.DepotRecord{Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining, NodeName: d.NodeName, Forgotten: d.Forgotten, ForgottenEpoch: d.forgottenEpoch}
+	return &pb.DepotRecord{
+		Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining, NodeName: d.NodeName,
+		Forgotten: d.Forgotten, ForgottenEpoch: d.forgottenEpoch, Absent: d.Absent,
+	}
 }
 
 // DecodeDepotRecord reverses [Depot.EncodeRecord].
@@ -50,6 +55,7 @@ func DecodeDepotRecord(record *pb.DepotRecord) (Depot, error) {
 		NodeName:       record.GetNodeName(),
 		Forgotten:      record.GetForgotten(),
 		forgottenEpoch: record.GetForgottenEpoch(),
+		Absent:         record.GetAbsent(),
 	}, err
 }
 
@@ -135,7 +141,7 @@ func (t *Transaction) RegisterDepots(command *pb.RegisterDepotsCommand) error {
 			return err
 		}
 		previous, known := t.depots.GetByID(depot.ID)
-		depot.Number, depot.Draining = previous.Number, previous.Draining
+		depot.Number, depot.Draining, depot.Absent = previous.Number, previous.Draining, previous.Absent
 		if !known {
 			depot.Number = core.DepotNumber(len(t.depots.rows) + 1)
 			if err := t.enrollUnknownDepot(depot); err != nil {
@@ -159,6 +165,8 @@ func (t *Transaction) RegisterDepots(command *pb.RegisterDepotsCommand) error {
 
 // ForgetDepots also drops the depots' clean-up work. What they still hold expires with its leases.
 func (t *Transaction) ForgetDepots(command *pb.ForgetDepotsCommand) {
+	t.SetDepotsAbsent(command.GetAbsentDepotNumbers(), true)
+	t.SetDepotsAbsent(command.GetReturnedDepotNumbers(), false)
 	for _, number := range command.GetDepotNumbers() {
 		if depot, found := t.depots.Get(core.DepotNumber(number)); found && t.GetDepotUsage(depot.Number).Replicas == 0 {
 			if depot.Forgotten = true; !t.PredatesFormat(4) {
@@ -167,6 +175,16 @@ func (t *Transaction) ForgetDepots(command *pb.ForgetDepotsCommand) {
 			t.WriteDepot(depot)
 			t.DeleteRange(rowstore.WithPrefix(core.NewKey(core.TableFreeQueue).WithDepot(depot.Number)))
 			t.DeleteRange(rowstore.WithPrefix(core.NewKey(core.TableOrphanQueue).WithDepot(depot.Number)))
+		}
+	}
+}
+
+// SetDepotsAbsent sets [Depot.Absent].
+func (t *Transaction) SetDepotsAbsent(numbers []uint32, isAbsent bool) {
+	for _, number := range numbers {
+		if depot, found := t.depots.Get(core.DepotNumber(number)); found {
+			depot.Absent = isAbsent
+			t.WriteDepot(depot)
 		}
 	}
 }

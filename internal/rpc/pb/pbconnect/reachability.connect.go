@@ -23,6 +23,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// ReachabilityServiceName is the fully-qualified name of the ReachabilityService service.
 	ReachabilityServiceName = "depotfs.v1.ReachabilityService"
+	// DepotContactServiceName is the fully-qualified name of the DepotContactService service.
+	DepotContactServiceName = "depotfs.v1.DepotContactService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -39,6 +41,9 @@ const (
 	// ReachabilityServiceRelayHeartbeatsProcedure is the fully-qualified name of the
 	// ReachabilityService's RelayHeartbeats RPC.
 	ReachabilityServiceRelayHeartbeatsProcedure = "/depotfs.v1.ReachabilityService/RelayHeartbeats"
+	// DepotContactServiceListDepotContactsProcedure is the fully-qualified name of the
+	// DepotContactService's ListDepotContacts RPC.
+	DepotContactServiceListDepotContactsProcedure = "/depotfs.v1.DepotContactService/ListDepotContacts"
 )
 
 // ReachabilityServiceClient is a client for the depotfs.v1.ReachabilityService service.
@@ -147,4 +152,80 @@ func (UnimplementedReachabilityServiceHandler) ProbeDepots(context.Context, *pb.
 
 func (UnimplementedReachabilityServiceHandler) RelayHeartbeats(context.Context, *pb.RelayHeartbeatsRequest) (*pb.RelayHeartbeatsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.ReachabilityService.RelayHeartbeats is not implemented"))
+}
+
+// DepotContactServiceClient is a client for the depotfs.v1.DepotContactService service.
+type DepotContactServiceClient interface {
+	// ListDepotContacts returns the latest heartbeat that this manager knows of from each depot.
+	ListDepotContacts(context.Context, *pb.ListDepotContactsRequest) (*pb.ListDepotContactsResponse, error)
+}
+
+// NewDepotContactServiceClient constructs a client for the depotfs.v1.DepotContactService service.
+// By default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped
+// responses, and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
+// connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewDepotContactServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) DepotContactServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	depotContactServiceMethods := pb.File_depotfs_v1_reachability_proto.Services().ByName("DepotContactService").Methods()
+	return &depotContactServiceClient{
+		listDepotContacts: connect.NewClient[pb.ListDepotContactsRequest, pb.ListDepotContactsResponse](
+			httpClient,
+			baseURL+DepotContactServiceListDepotContactsProcedure,
+			connect.WithSchema(depotContactServiceMethods.ByName("ListDepotContacts")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// depotContactServiceClient implements DepotContactServiceClient.
+type depotContactServiceClient struct {
+	listDepotContacts *connect.Client[pb.ListDepotContactsRequest, pb.ListDepotContactsResponse]
+}
+
+// ListDepotContacts calls depotfs.v1.DepotContactService.ListDepotContacts.
+func (c *depotContactServiceClient) ListDepotContacts(ctx context.Context, req *pb.ListDepotContactsRequest) (*pb.ListDepotContactsResponse, error) {
+	response, err := c.listDepotContacts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DepotContactServiceHandler is an implementation of the depotfs.v1.DepotContactService service.
+type DepotContactServiceHandler interface {
+	// ListDepotContacts returns the latest heartbeat that this manager knows of from each depot.
+	ListDepotContacts(context.Context, *pb.ListDepotContactsRequest) (*pb.ListDepotContactsResponse, error)
+}
+
+// NewDepotContactServiceHandler builds an HTTP handler from the service implementation. It returns
+// the path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewDepotContactServiceHandler(svc DepotContactServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	depotContactServiceMethods := pb.File_depotfs_v1_reachability_proto.Services().ByName("DepotContactService").Methods()
+	depotContactServiceListDepotContactsHandler := connect.NewUnaryHandlerSimple(
+		DepotContactServiceListDepotContactsProcedure,
+		svc.ListDepotContacts,
+		connect.WithSchema(depotContactServiceMethods.ByName("ListDepotContacts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/depotfs.v1.DepotContactService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case DepotContactServiceListDepotContactsProcedure:
+			depotContactServiceListDepotContactsHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedDepotContactServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedDepotContactServiceHandler struct{}
+
+func (UnimplementedDepotContactServiceHandler) ListDepotContacts(context.Context, *pb.ListDepotContactsRequest) (*pb.ListDepotContactsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DepotContactService.ListDepotContacts is not implemented"))
 }

@@ -1,0 +1,38 @@
+# Keeping two groups of managers apart
+
+## Problem
+
+Two findings had one cause: nothing tied a group's right to change the catalog to the depots whose promises start a new epoch.
+
+- Managers that were cut off with three of seven sites acknowledged an overwrite and freed the old version, 20 s after the other side had recovered the catalog.
+- A backup of three sites was restored with two of them, and later replaced the working catalog of five sites.
+
+## Design
+
+An activation needs a quorum of the depots. A manager acknowledges, purges and frees only while the depots that it has *not* heard from are no quorum. The activation waits until that evidence is too old.
+The rejected options were judged on paper.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The evidence | Heartbeats, which every manager receives anyway. One counts from the previous reply, so one that waited in a buffer during a pause proves nothing | Probes: about 160 more requests in each period from each manager, at 600 depots |
+| Who checks | The manager that proposes, before and after the commit. It copies the others' contacts if a firewall leaves it too few | Only the leader: a follower acknowledges, so it would need the leader's lease too |
+| Load | A command waits for heartbeats that were sent after its start less the limit, however late they arrive | The directory's offline state: its clock slows to a sixteenth when many sites are silent, which is this very case |
+| k - 1 lost sites in a cluster of three or four | A quorum also needs k sites, so that k - 1 silent ones are none | A plain majority: `rm` would stop at a loss that the guarantees allow. Exempting a group that has all its members: a restore in a copy of a node directory replaces that too |
+| Stopped depots | They count as silent | Counting a refused connection as proof that a depot promises nothing: a firewall sends the same packet |
+| Sites that leave one by one | The leader marks a depot as absent after W/2 of silence, with a command that needs the quorum itself | Waiting until the depot is forgotten, which takes L, 72 h. A list in each manager's memory: an activation could not know it |
+| What depots store | The sites, and 4 bytes for each depot | Counts for each site: an absent depot that returns would be counted. Addresses: about 25 KB for 1,000 depots, in a reply to each at every change |
+| The key of a depot | Its node name | Its ID: a new disk would leave a silent twin |
+
+## Cost
+
+- With most depot sites silent, and at least k, users' changes stop after 6 s, or 15 s with 1,000 depots, until the depots return or are revoked.
+- An unforced activation takes that much longer. In a cluster of fewer than 2k - 1 sites it needs k of them, so all of three, or `--force`.
+- After a manager's start, its first change waits for the depots' second heartbeats.
+- Each change of the depots costs every depot one more heartbeat for each manager, and one small synced file.
+
+## Limits
+
+- `--force`, `node revoke` and new depots are an admin's declarations, and take effect without a quorum.
+- Reads are not guarded. Cut-off managers serve their old catalog until depots at two sites tell them of the new epoch.
+- A depot of an earlier release stores no set, and its heartbeats do not show a promise.
+- A partition in the one heartbeat interval between a change of the set and its arrival at the depots lets the two sides count different sets.
