@@ -17,7 +17,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
-// A manager whose storage fails restarts itself with the storage read-only. It then
+// A manager whose storage fails, or that cannot apply its log, restarts itself with the storage read-only. It then
 // takes no part in the catalog but renews leases from its copy, until it can
 // restart again: when the disk is writable, or with a damaged or unreadable copy moved aside.
 
@@ -29,7 +29,7 @@ const (
 	maxRecoveryDelay = 10 * time.Minute
 )
 
-// handleFault restarts a running manager whose storage has worked so far, if err comes from a failed disk or from damaged data.
+// handleFault restarts a running manager whose storage has worked so far, if err comes from a failed disk, damaged data or a log entry that it cannot apply.
 func (c Config) handleFault(err error) {
 	if c.Listener == nil || c.fault.Kind != "" {
 		return
@@ -40,7 +40,10 @@ func (c Config) handleFault(err error) {
 		kind = failstop.Damaged
 	case errors.Is(err, failstop.ErrUnreadable):
 		kind = failstop.Unreadable
-	case !errors.Is(err, failstop.ErrUnwritable) && !failstop.IsDiskError(err):
+	case errors.Is(err, failstop.ErrUnwritable) || failstop.IsDiskError(err):
+	case errors.Is(err, failstop.ErrUnappliedEntry):
+		kind = failstop.Unapplied
+	default:
 		return
 	}
 	slog.Error("the data directory is "+string(kind)+"; this manager only renews leases until it has recovered", "directory", c.DataDirectory, "error", err.Error())

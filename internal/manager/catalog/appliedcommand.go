@@ -24,7 +24,7 @@ func (s *Store) reportOwnCommand(t *transaction, command *pb.Command, result *pb
 	if command.GetProposerId() != s.proposerID || s.config.OnOwnCommand == nil || result.GetErrorCode() != 0 {
 		return
 	}
-	applied := AppliedCommand{Command: command, Result: result, SavedBytes: t.InsertedBytes, TrashedBytes: t.Charges.Space.Trash.CountBytes()}
+	applied := AppliedCommand{Command: command, Result: result, SavedBytes: t.InsertedBytes, TrashedBytes: t.trashedBytes}
 	path := slices.Concat(command.GetMove().GetSource(), command.GetStartTask().GetPath(), command.GetAddRule().GetScope().GetPath())
 	before := s.state.withRows(s.db)
 	if len(t.Expired) > 0 {

@@ -1,9 +1,17 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"runtime/debug"
 	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
@@ -16,6 +24,8 @@ import (
 // executeCommand runs a command. An error other than a storage failure rejects it.
 func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, error) {
 	if err := t.CheckNotRevoked(command.GetCaller(), t.PredatesFormat(4)); err != nil {
+		return nil, err
+	} else if err := t.checkRequestPaths(command); err != nil {
 		return nil, err
 	}
 	switch operation := command.GetOperation().(type) {
@@ -183,17 +193,20 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	if err := t.beginCommand(command); err != nil {
 		return nil, err
 	}
-	result, err = t.ExecuteWithinBudget(core.CountPricedRows(len(entry.Command), pacing.IsBulkCommand(command, 0)), func() (result *pb.CommandResult, err error) {
-		if result, err = t.executeCommand(command); err == nil {
-			err = cmp.Or(t.SettleMarks(), s.checkCallerQuota(t))
+	err = recoverPanic(func() (err error) {
+		if result, err = s.executeAndSettle(t, command, len(entry.Command)); err != nil {
+			return err
 		}
-		return result, err
+		t.trashedBytes = t.Charges.Space.Trash.CountBytes()
+		defer func(budget core.WorkBudget) { t.Budget = budget }(t.Budget) // the flush adds no debt
+		return t.flushChanges()
 	})
-	if err == nil {
-		err = t.ApplyRules()
-	}
-	if errors.Is(err, rowstore.ErrStorage) || errors.Is(err, errUnknownCommand) {
-		return nil, err
+	switch {
+	case errors.Is(err, rowstore.ErrInconsistent) && (t.WriteErr == nil || errors.Is(t.WriteErr, rowstore.ErrInconsistent)):
+		cmp.Or(s.config.Logger, slog.Default()).Error("rejected a command because of a bug in the catalog; please report it", "index", entry.Index, "error", err.Error())
+		err = core.Reject(connect.CodeInternal, "the request had no effect because of a bug in the catalog; the managers have logged it for index %d", entry.Index)
+	case errors.Is(err, rowstore.ErrStorage), errors.Is(err, errUnknownCommand):
+		return nil, cmp.Or(t.WriteErr, err)
 	}
 	budget := t.Budget
 	if err != nil {
@@ -214,6 +227,34 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		t.SetMessage(core.EncodeResultKey(t.Time(), command), result)
 	}
 	return result, s.commitTransaction(t)
+}
+
+// executeAndSettle runs a command of encodedSize bytes, and then what must follow every command.
+func (s *Store) executeAndSettle(t *transaction, command *pb.Command, encodedSize int) (*pb.CommandResult, error) {
+	result, err := t.ExecuteWithinBudget(core.CountPricedRows(encodedSize, pacing.IsBulkCommand(command, 0)), func() (result *pb.CommandResult, err error) {
+		if result, err = t.executeCommand(command); err == nil {
+			err = cmp.Or(t.SettleMarks(), s.checkCallerQuota(t))
+		}
+		return result, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result, t.ApplyRules()
+}
+
+// recoverPanic returns a panic of run as an ErrInconsistent. One within Pebble is an ErrStorage, because other managers need not share it.
+func recoverPanic(run func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			stack, wrap := debug.Stack(), rowstore.WrapInconsistency
+			if bytes.Contains(stack, []byte(reflect.TypeFor[pebble.DB]().PkgPath())) {
+				wrap = rowstore.WrapError
+			}
+			err = wrap(fmt.Errorf("panic: %v\n%s", cause, stack))
+		}
+	}()
+	return run()
 }
 
 // beginCommand selects the rules of a command's format.
@@ -249,7 +290,8 @@ func (t *transaction) beginCommand(command *pb.Command) error {
 		}
 	}
 	if t.PredatesFormat(6) && command.GetFormat() >= 6 {
-		t.Format, t.CommandFormat = 6, 6 // no row needs a conversion
+		t.Format, t.CommandFormat = 6, 6
+		return t.DeleteDanglingTrashRecords()
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/privacy"
 	"github.com/suvela/depotfs/internal/manager/catalog/replication"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -40,6 +41,24 @@ func getEntryCommand(entry consensus.Entry) (*pb.Command, error) {
 		return command, nil
 	}
 	return decodeCommand(entry.Command)
+}
+
+// checkRequestPaths rejects a command that names a staging directory or an entry in one. Only SaveFiles may, for its own upload's.
+func (t *transaction) checkRequestPaths(c *pb.Command) error {
+	paths := [][]byte{
+		c.GetMakeDirectory().GetPath(), c.GetMove().GetSource(), c.GetMove().GetDestination(), c.GetRemove().GetPath(), c.GetChangeAccess().GetPath(),
+		c.GetRestoreTrash().GetPath(), c.GetRestoreTrash().GetDestination(), c.GetEmptyTrash().GetPath(), c.GetOpenUpload().GetRequest().GetRoot(),
+		c.GetAbortUploads().GetPath(), c.GetStartTask().GetPath(), c.GetAddRule().GetScope().GetPath(), c.GetConcatenate().GetRequest().GetDestination(),
+	}
+	for _, source := range c.GetConcatenate().GetRequest().GetSources() {
+		paths = append(paths, source.GetPath())
+	}
+	for _, path := range paths {
+		if exnode.IsStagedPath(string(path)) && !t.PredatesFormat(6) {
+			return privacy.NewReservedPathError(string(path))
+		}
+	}
+	return nil
 }
 
 // ListProposedReplicas returns the depot and key of each replica that a log

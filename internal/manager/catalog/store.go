@@ -126,11 +126,13 @@ func (s *Store) Apply(entries []consensus.Entry) ([]any, error) {
 	defer prometheus.NewTimer(s.metrics.applyDuration).ObserveDuration()
 	results := make([]any, len(entries))
 	for index, entry := range entries {
-		result, err := s.applyEntry(entry)
+		err := recoverPanic(func() (err error) {
+			results[index], err = s.applyEntry(entry)
+			return err
+		})
 		if err != nil {
-			return nil, fmt.Errorf("apply log entry %d: %w", entry.Index, err)
+			return nil, fmt.Errorf("%w %d: %w", failstop.ErrUnappliedEntry, entry.Index, err)
 		}
-		results[index] = result
 	}
 	s.publishView()
 	return results, nil

@@ -37,6 +37,9 @@ type transaction struct {
 	*saving.Transaction
 	state        *reader
 	leaseRequest *pb.RevalidateRequest
+
+	isFlushed, hasChangedDepots bool  // set by flushChanges
+	trashedBytes                int64 // the growth of the trash, which flushChanges clears from the charges
 }
 
 func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transaction {
@@ -45,17 +48,25 @@ func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transact
 	return &transaction{Transaction: saving.NewTransaction(&state.Reader, config), state: state}
 }
 
+// flushChanges writes what the layers have left in memory, and returns the first failed write.
+func (t *transaction) flushChanges() error {
+	t.hasChangedDepots, t.isFlushed = t.FlushDepots(), true
+	err := cmp.Or(t.FlushTrees(), t.FlushCharges())
+	return cmp.Or(err, rowstore.WrapError(t.WriteErr))
+}
+
 // commitTransaction stores the writes of t and its revision atomically. It
 // does not sync: the replicated log is durable, and is replayed after a crash.
 // Only a change of the depots is synced, because a manager that only renews does not replay.
 func (s *Store) commitTransaction(t *transaction) error {
-	hasChangedDepots := t.FlushDepots()
-	t.RecordDiscardedRevisions(s.state.Revision())
-	if err := cmp.Or(t.FlushTrees(), t.FlushCharges()); err != nil {
-		return err
+	if !t.isFlushed {
+		if err := t.flushChanges(); err != nil {
+			return err
+		}
 	}
+	t.RecordDiscardedRevisions(s.state.Revision())
 	t.IsDigestUnconfirmed = t.IsDigestUnconfirmed && !s.verification.isConfirmed.Load()
-	if err := t.Commit(t.Ledger.Encode(), hasChangedDepots); err != nil {
+	if err := t.Commit(t.Ledger.Encode(), t.hasChangedDepots); err != nil {
 		return err
 	}
 	hasTicked := t.Time() != s.state.Time()

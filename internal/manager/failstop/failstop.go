@@ -37,6 +37,9 @@ func IsDiskError(err error) bool {
 // ErrDamaged marks damage that Pebble's checksums do not report.
 var ErrDamaged = errors.New("damaged data")
 
+// ErrUnappliedEntry marks a log entry that this manager could neither apply nor reject, for any reason.
+var ErrUnappliedEntry = errors.New("cannot apply log entry")
+
 // IsDamage reports whether err means that stored data is damaged.
 func IsDamage(err error) bool { return errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err) }
 

@@ -30,6 +30,7 @@ const (
 	Unwritable Kind = "unwritable"
 	Unreadable Kind = "unreadable"
 	Damaged    Kind = "damaged"
+	Unapplied  Kind = "behind the log" // by ErrUnappliedEntry
 )
 
 // Fault is the state of a manager's storage at the start of the program.

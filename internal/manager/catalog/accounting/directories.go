@@ -100,7 +100,7 @@ func (r *Reader) GetDirectory(id core.DirectoryID) (*Directory, error) {
 	case id <= core.LastReservedDirectory:
 		return &Directory{}, nil
 	default:
-		return nil, rowstore.WrapError(fmt.Errorf("directory %d has no record", id))
+		return nil, rowstore.WrapInconsistency(fmt.Errorf("directory %d has no record", id))
 	}
 }
 

@@ -53,7 +53,7 @@ func (t *Transaction) SetNewRow(rowKey Key, value []byte) {
 // SetMessage is SetRow with the deterministic encoding of message.
 func (t *Transaction) SetMessage(rowKey Key, message proto.Message) {
 	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
-	t.WriteErr = cmp.Or(t.WriteErr, err)
+	t.WriteErr = cmp.Or(t.WriteErr, rowstore.WrapInconsistency(err))
 	t.SetRow(rowKey, value)
 }
 

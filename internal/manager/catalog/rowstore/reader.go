@@ -15,10 +15,22 @@ import (
 // share it, so it stops the manager instead of becoming a command's result.
 var ErrStorage = errors.New("catalog storage")
 
+// ErrInconsistent marks a broken invariant of the rows or of the code that executes a command. Every manager has the
+// same rows and code, so it rejects the command instead of stopping them all. It also matches ErrStorage, so that no part of the command goes on.
+var ErrInconsistent = fmt.Errorf("%w is inconsistent", ErrStorage)
+
+// WrapInconsistency marks err, unless it is nil or an ErrStorage, as an ErrInconsistent.
+func WrapInconsistency(err error) error {
+	if err == nil || errors.Is(err, ErrStorage) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrInconsistent, err)
+}
+
 // WrapError marks err, unless it is nil, as an ErrStorage.
 func WrapError(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ErrStorage) {
+		return err
 	}
 	return fmt.Errorf("%w: %w", ErrStorage, err)
 }
@@ -61,7 +73,7 @@ func Get[T any](r *Reader, rowKey []byte, decode Decoder[T]) (row T, found bool,
 		return row, false, nil
 	}
 	row, err = decode(rowKey[1:], value)
-	return row, err == nil, WrapError(err)
+	return row, err == nil, WrapInconsistency(err)
 }
 
 // ScanRange iterates over the rows in a range. It does not see writes made after it starts.
@@ -129,7 +141,8 @@ func DecodeCurrent[T any](iterator *pebble.Iterator, decode Decoder[T]) (row T, 
 	if err != nil {
 		return row, err
 	}
-	return decode(iterator.Key()[1:], value)
+	row, err = decode(iterator.Key()[1:], value)
+	return row, WrapInconsistency(err)
 }
 
 // DecodeMessage is the decoder of a table whose values are messages of type M.

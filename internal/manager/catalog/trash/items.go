@@ -100,12 +100,26 @@ func (t *Transaction) ForgetTrashItem(item Item) {
 	t.DeleteRow(encodeTrashPathKey(item.Entry.Path, item.ID.GetName()))
 }
 
+// DeleteDanglingTrashRecords deletes the records without an entry that format 5 left when it purged a removed staging directory.
+func (t *Transaction) DeleteDanglingTrashRecords() error {
+	for record, err := range rowstore.ScanRange(&t.Rows, rowstore.WithPrefix(core.NewKey(core.TableTrash)), rowstore.DecodeMessage[pb.TrashRecord]) {
+		item := Item{ID: core.TrashID(record.GetId()), Entry: namespace.Entry{Path: string(record.GetPath())}}
+		_, hasEntry, entryErr := t.GetChild(namespace.NewRootEntry(core.TrashDirectory), item.ID.GetName(), false)
+		if err := cmp.Or(err, entryErr); err != nil {
+			return err
+		} else if !hasEntry {
+			t.ForgetTrashItem(item)
+		}
+	}
+	return nil
+}
+
 // RequireTrashItem returns the item whose entry has the given name.
 func (r *Reader) RequireTrashItem(name string) (Item, error) {
 	record, hasRecord, recordErr := rowstore.Get(&r.Rows, EncodeTrashKey(name), rowstore.DecodeMessage[pb.TrashRecord])
 	entry, hasEntry, err := r.GetChild(namespace.NewRootEntry(core.TrashDirectory), name, false)
 	if err = cmp.Or(recordErr, err); err == nil && (!hasRecord || !hasEntry) {
-		err = rowstore.WrapError(fmt.Errorf("trash item %s lacks its record or its entry", name))
+		err = rowstore.WrapInconsistency(fmt.Errorf("trash item %s lacks its record or its entry", name))
 	}
 	entry.Path = string(record.GetPath())
 	ancestors := record.GetAncestors()

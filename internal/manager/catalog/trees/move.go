@@ -119,7 +119,9 @@ func (m *TreeMover) mergeDirectory(source, destination namespace.Entry) error {
 		if err == nil && !m.PredatesFormat(4) {
 			err = m.Access.CheckNotShared(child, "move")
 		}
-		if err == nil {
+		if err == nil && child.IsStagingDirectory() && !m.PredatesFormat(6) {
+			err = m.mergeStagingDirectory(child, destination)
+		} else if err == nil {
 			err = m.MoveEntry(child, core.JoinPath(destination.Path, child.Name))
 		}
 		if err != nil {
@@ -130,9 +132,34 @@ func (m *TreeMover) mergeDirectory(source, destination namespace.Entry) error {
 	if err := m.RecordRemoval(source, destination.Path); err != nil {
 		return err
 	}
-	m.Changes[len(m.Changes)-1].Removal.IsMerge = true
+	if !m.IsStagedPath(source.Path) { // otherwise RecordRemoval has recorded no change
+		m.Changes[len(m.Changes)-1].Removal.IsMerge = true
+	}
 	if m.WriteMoveTombstone(source, destination); source.GetProtection().HidesAnything() {
 		m.WriteDeletedTombstone(source)
 	}
 	return cmp.Or(m.CopyDirectMarks(source.Directory, destination.Directory), m.DeleteEntry(source))
+}
+
+// mergeStagingDirectory moves the outputs of source into the staging directory of the same name in parent, which it creates if needed.
+// Each output is restricted by itself, because it will leave that directory when its run closes.
+func (m *TreeMover) mergeStagingDirectory(source, parent namespace.Entry) error {
+	destination, exists, err := m.GetChild(parent, source.Name, true)
+	if err != nil {
+		return err
+	} else if !exists {
+		destination = m.CreateEntry(parent, source.Name, namespace.Entry{Attributes: source.Attributes, Owner: source.Owner, Group: source.Group, Output: source.Output})
+	}
+	for output, err := range m.ScanChildren(source, "") {
+		_, isTaken, lookupErr := m.GetChild(destination, output.Name, true)
+		if m.mergedCount++; isTaken {
+			return core.Reject(connect.CodeFailedPrecondition, `%q and %q both have an unpublished output %q; run "depotfs uploads abort" on one of them first`,
+				source.Above.Path, parent.Path, output.Name)
+		} else if err := cmp.Or(err, lookupErr); err != nil {
+			return err
+		} else if err := m.AttachEntry(output, privacy.Target{Path: core.JoinPath(destination.Path, output.Name), Ancestor: destination}); err != nil {
+			return err
+		}
+	}
+	return m.DeleteEntry(source)
 }

@@ -45,6 +45,13 @@ func (t *Transaction) PurgeStagingDirectory(directory StagingDirectory) error {
 	if err != nil || top == core.PurgedDirectory {
 		return err
 	}
+	if directory.Parent == core.TrashDirectory && !t.PredatesFormat(6) { // format 5 let users remove it
+		item, err := t.RequireTrashItem(directory.Name)
+		if err != nil {
+			return err
+		}
+		t.ForgetTrashItem(item)
+	}
 	return t.PurgeEntry(directory.Entry)
 }
 
