@@ -43,6 +43,8 @@ type Pool struct {
 	Reserved        Demand // what open uploads have yet to register
 	// RefusesAnyShortage is the rule of catalog formats before 5: while any added replica does not fit, nothing may grow.
 	RefusesAnyShortage bool
+	// NeedsRepair means that replicas on other depots have yet to be copied to Sites. They need slack even if no further site is lost.
+	NeedsRepair bool
 }
 
 // CheckUpload returns an error that says why, unless an upload can send byteCount more bytes under policy.
@@ -122,7 +124,7 @@ func (p Pool) CheckAddedReplicas(reducedSites ...exnode.Site) error {
 	return p.checkTargets(total, false)
 }
 
-// CheckPlacement is like CheckSites, but requires no room for repair.
+// CheckPlacement is like CheckSites, but requires neither slack nor room for repair.
 func (p Pool) CheckPlacement() error {
 	total := SumDemands(p.Stored, p.Reserved)
 	for _, class := range total.ListClasses() {
@@ -130,6 +132,7 @@ func (p Pool) CheckPlacement() error {
 			return fmt.Errorf("too few sites: %s of files need %d sites, but only %d have a usable depot", formatSize(total.Classes[class]), count, len(p.Sites))
 		}
 	}
+	p.NeedsRepair = false
 	return p.checkLoss(total, 0)
 }
 
@@ -242,7 +245,7 @@ func (p Pool) getRequiredLosses(total Demand) (lostCount int) {
 // listSurvivorBytes returns the capacities that remain after the worst loss of lostCount sites, which is that of the largest.
 func (p Pool) listSurvivorBytes(lostCount int) []float64 {
 	if lostCount == 0 {
-		return listBytes(p.Sites, getCapacityBytes)
+		return p.listCapacities(p.NeedsRepair)
 	}
 	capacities := listBytes(p.Sites, getRepairBytes)
 	slices.Sort(capacities)
@@ -290,6 +293,19 @@ func countMissingBytes(capacities []float64, loads []load) (missingBytes float64
 		missingBytes = max(missingBytes, replicatedBytes-usableBytes)
 	}
 	return missingBytes
+}
+
+// CountUnplacedBytes returns how many bytes of replicas are left over in the best placement on sites that can hold siteBytes.
+func CountUnplacedBytes(siteBytes map[exnode.Site]int64, bytesByReplicaCount map[int]int64) int64 {
+	capacities := make([]float64, 0, len(siteBytes))
+	for _, byteCount := range siteBytes {
+		capacities = append(capacities, float64(max(0, byteCount)))
+	}
+	loads := make([]load, 0, len(bytesByReplicaCount))
+	for replicas, byteCount := range bytesByReplicaCount {
+		loads = append(loads, load{float64(byteCount), replicas})
+	}
+	return int64(min(countMissingBytes(capacities, loads), MaxRequestBytes))
 }
 
 func formatSize[T int64 | float64](byteCount T) string {

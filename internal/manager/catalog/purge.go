@@ -37,10 +37,11 @@ func (c *Catalog) PurgeTrash(ctx context.Context, byteCount int64) (purgedBytes 
 	}
 }
 
-// PurgeTrashItems purges those of the items that are still in the trash. The collector frees the allocations.
-func (c *Catalog) PurgeTrashItems(ctx context.Context, ids []core.TrashID) error {
+// PurgeTrashItems purges those of the items that are still in the trash, unless shortage has ended. The collector frees the allocations.
+func (c *Catalog) PurgeTrashItems(ctx context.Context, ids []core.TrashID, shortage *pb.PurgeTrashCommand_Shortage) error {
 	for batch := range slices.Chunk(ids, core.BatchLimit) {
-		command := &pb.PurgeTrashCommand{}
+		command := &pb.PurgeTrashCommand{Shortage: shortage}
+		shortage = nil // the first batch lowers the demand itself
 		for _, id := range batch {
 			command.Ids = append(command.Ids, uint64(id))
 		}

@@ -58,6 +58,8 @@ func (s Status) IsOverQuota() bool {
 	return s.FreeBytes == 0 && s.FileSystemFreeBytes > 0 && s.UsedBytes < s.CapacityBytes
 }
 
+const meanRateHeartbeats = 8
+
 // Entry is what one manager knows about a depot. For one silence timeout after
 // the manager starts, a depot without a heartbeat is neither online nor offline.
 type Entry struct {
@@ -71,6 +73,8 @@ type Entry struct {
 	HeartbeatCount uint64
 	// InboundRate and OutboundRate are in bytes per second, between the last two heartbeats.
 	InboundRate, OutboundRate int64
+	// MeanOutboundRate follows OutboundRate over about meanRateHeartbeats. PeakOutboundRate is its maximum since the depot started.
+	MeanOutboundRate, PeakOutboundRate int64
 
 	Online bool
 	// OfflineSince is zero unless the depot is offline.

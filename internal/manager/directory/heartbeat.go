@@ -56,6 +56,8 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	if seconds := (beat.uptime - record.uptime).Seconds(); record.incarnation == beat.incarnation && seconds > 0 {
 		record.InboundRate = int64(float64(beat.status.InboundBytes-record.InboundBytes) / seconds)
 		record.OutboundRate = int64(float64(beat.status.OutboundBytes-record.OutboundBytes) / seconds)
+		record.MeanOutboundRate += (record.OutboundRate - record.MeanOutboundRate) / meanRateHeartbeats
+		record.PeakOutboundRate = max(record.PeakOutboundRate, record.OutboundRate)
 	}
 	if record.Epoch == beat.status.Epoch && record.EpochHeardAt.Before(beat.status.EpochHeardAt) {
 		beat.status.EpochHeardAt = record.EpochHeardAt // a restart of the depot must not prolong repair's wait for adoption
@@ -69,6 +71,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	record.heartbeatAt, record.receivedAt, record.uptime = d.listeningTime, time.Now(), beat.uptime
 	if record.incarnation != beat.incarnation {
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
+		record.MeanOutboundRate, record.PeakOutboundRate = 0, 0
 	}
 	record.LastHealthyAt = time.Time{}
 	if record.describeBlocker() == "" {

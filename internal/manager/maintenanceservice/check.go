@@ -142,7 +142,7 @@ func (p *checkPage) buildResponse(observed []exnode.Extent) *pb.CheckFilesRespon
 		}
 		response.Extents++
 		response.Bytes += extent.Length
-		if !health.Satisfies(file.GetRepairThreshold(p.extents[index])) { // as in the status, copies for a raise of k are no damage
+		if !health.Satisfies(file.GetRepairThreshold(len(health.Sites))) { // as in the status, copies for a raise of k are no damage
 			response.UnderReplicatedExtents++
 		}
 		if health.IsLost() {

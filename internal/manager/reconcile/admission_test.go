@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -13,7 +14,7 @@ import (
 )
 
 func TestConcurrentDrainsAtOneSiteDoNotShareSpace(t *testing.T) {
-	f := newSizedFixture(t, 5, 4*audittest.ExtentLength)
+	f := newSizedFixture(t, 5, 5*audittest.ExtentLength)
 	for number := catalog.DepotNumber(4); number <= 5; number++ {
 		f.Depots[number].Site = f.Depots[3].Site
 		f.Catalog.RegisterDepots(f.Depots[number].Depot)
@@ -33,4 +34,16 @@ func TestConcurrentDrainsAtOneSiteDoNotShareSpace(t *testing.T) {
 
 	require.NoError(t, drainDepot(3))
 	require.ErrorContains(t, drainDepot(4), "cannot take over")
+}
+
+func TestUploadLeavesSlackForAPendingRepairOnKSites(t *testing.T) {
+	const slackCount = 2
+	f := newSizedFixture(t, 4, 16*slackCount*audittest.ExtentLength)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.StopDepot(1)
+
+	pool, err := f.Catalog.GetView().ReadPool(f.Resolver.EstimateSpace(f.Catalog.GetView()))
+
+	require.NoError(t, err)
+	require.EqualValues(t, (15*slackCount-4)*audittest.ExtentLength, pool.FindLargestUpload(exnode.Policy{MinReplicas: 3, TargetReplicas: 3}))
 }

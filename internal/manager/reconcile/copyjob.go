@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -129,6 +130,15 @@ func (d *dispatcher) finishBatch(batch *copyBatch, outcome copyOutcome) {
 		tasks[index] = item.task
 	}
 	d.queue.addTasks(tasks) // to be retried, or to remove what the copies replace
+}
+
+func (r *Reconciler) sumRunningCopies() map[catalog.DepotNumber]int64 {
+	byteCounts := map[catalog.DepotNumber]int64{}
+	for key := range r.runningBatches.Range {
+		batch := key.(*copyBatch)
+		byteCounts[catalog.DepotNumber(batch.target.Number)] += batch.byteCount
+	}
+	return byteCounts
 }
 
 func (r *Reconciler) listRunningCopies(depot exnode.DepotID) map[exnode.AllocationID]bool {

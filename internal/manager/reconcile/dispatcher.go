@@ -62,7 +62,7 @@ func newDispatcher(r *Reconciler) *dispatcher {
 	d.reclaimer = reclaim.New(reclaim.Config{
 		Catalog: r.config.Catalog, Resolver: r.config.Resolver, Depots: r.config.Depots, Logger: r.config.Logger,
 		DisplacedReplicas: r.displacedReplicas, NewSnapshot: d.newSnapshot, ListRunningCopies: r.listRunningCopies,
-		QueueExtents: d.queueDisplaced,
+		QueueExtents: d.queueDisplaced, SumRunningCopies: r.sumRunningCopies,
 	})
 	return d
 }
@@ -112,7 +112,7 @@ func (d *dispatcher) run(ctx context.Context) {
 // newSnapshot adds to a snapshot what only the leader knows about the sites.
 func (d *dispatcher) newSnapshot(view *catalog.View) *plan.Snapshot {
 	current := plan.NewSnapshot(view, d.config.Resolver)
-	current.Space.ReservedSites = d.reclaimer.GetReservedSites()
+	d.reclaimer.ApplyReservations(current.Space)
 	for index := range d.backlogs {
 		current.OverloadedSites = append(current.OverloadedSites, d.backlogs[index].Load().overloadedSites...)
 	}

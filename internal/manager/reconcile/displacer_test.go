@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -209,20 +210,27 @@ func TestSilentSiteIsNeitherSourceNorTarget(t *testing.T) {
 }
 
 func TestReplicasAreEvictedAtOnceForWhatAPurgeDoesNotCover(t *testing.T) {
-	f := newSizedFixture(t, 2, 2*audittest.ExtentLength)
-	f.SaveFile("/file", 1, 1)
-	f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
-	d := newDispatcher(f.reconciler)
-	f.runRoundsUntilReplicaCount(d, 2)
-	f.AddTrash("/removed", 1)
-	f.SendHeartbeat(1)
+	for damagedCount := 1; damagedCount <= 2; damagedCount++ {
+		t.Run(fmt.Sprint(damagedCount), func(t *testing.T) {
+			f := newFixture(t, 3)
+			f.ReportListedSpace([]int64{2, 8, 0})
+			f.SaveFile("/file", 1, 1)
+			f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
+			d := newDispatcher(f.reconciler)
+			f.runRoundsUntilReplicaCount(d, 2)
+			f.AddTrash("/removed", 1, 2)
+			f.SaveFile("/damaged", damagedCount, 2, 3)
+			f.StopDepot(3)
+			f.SendHeartbeats()
 
-	f.reclaimForRepair(d, 1, "site-01")
-	require.Zero(t, f.readMetric("displaced_replicas_total"), "the trash gives way first")
-	require.Equal(t, []exnode.Site{"site-01"}, d.reclaimer.GetReservedSites())
+			f.planRound(d)
+			f.reclaimSpace(d)
 
-	f.reclaimForRepair(d, 2, "site-01")
-	require.Equal(t, 1, f.readMetric("displaced_replicas_total"))
+			require.Empty(t, f.ListTrash(), "the trash gives way first")
+			require.Equal(t, damagedCount-1, f.readMetric("displaced_replicas_total"))
+			require.Equal(t, []exnode.Site{"site-01"}, d.reclaimer.GetReservedSites())
+		})
+	}
 }
 
 func TestPinToAFullSitePurgesNoTrash(t *testing.T) {
@@ -244,4 +252,19 @@ func TestPinToAFullSitePurgesNoTrash(t *testing.T) {
 	}
 
 	require.Equal(t, []string{"/first"}, f.ListTrash())
+}
+
+// ageDamage makes the reclaimer of d take the present damage as age old. It must precede the first scan of d.
+func (f *fixture) ageDamage(d *dispatcher, age time.Duration) {
+	current := d.newSnapshot(f.Catalog.GetView())
+	defer current.Close()
+	current.Space.ReadAt = time.Now().Add(-age)
+	for scanned := range plan.ScopeCount {
+		findings := reclaim.NewFindings(current)
+		require.NoError(f.t, current.VisitExtents(scanned, func(extent *plan.Extent) error {
+			findings.AddExtent(extent, current.Space.DecideWork(extent))
+			return nil
+		}))
+		d.reclaimer.PublishFindings(scanned, findings)
+	}
 }

@@ -111,7 +111,7 @@ func (r *round) reviewBatches() {
 			batch.reviewedAt = time.Now()
 			r.reviewBatch(batch, repairWindow)
 		}
-		if batch.isOverdue() {
+		if batch.isOverdue() && !r.waitsForFailedSource(batch) {
 			batch.load.overdueLength = max(batch.load.overdueLength, batch.maxLength)
 		}
 		if site := batch.target.Site; batch.isReceiving() && batch.progressAge.Load() > 0 { // a slow copy must not keep its site's penalty
@@ -121,6 +121,16 @@ func (r *round) reviewBatches() {
 	}
 	sites := slices.DeleteFunc(slices.Clone(r.snapshot.Space.Sites), func(site exnode.Site) bool { return !r.isSlowSite(site) })
 	r.slowSites.Store(&sites)
+}
+
+// waitsForFailedSource reports whether the batch may be slow because of a source that is offline or has failed to answer.
+// That is not charged to its target.
+func (r *round) waitsForFailedSource(batch *copyBatch) bool {
+	return batch.isReceiving() && slices.ContainsFunc(batch.items, func(item copyItem) bool {
+		return !slices.ContainsFunc(item.sources, func(source exnode.Replica) bool {
+			return r.currentPenalties[source.Depot.ID] == 0 && r.config.Resolver.Directory.Get(source.Depot.ID).Online
+		})
+	})
 }
 
 // reviewBatch plans the batch's extents again, because one may have fallen below k or have been repaired meanwhile.

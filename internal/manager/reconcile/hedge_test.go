@@ -116,8 +116,10 @@ func TestFreeSpaceOfAHungDiskDoesNotKeepTheTrashElsewhere(t *testing.T) {
 	f.FillDepot(5, 0)
 	f.SendHeartbeat(5)
 	f.MarkReplicas("/file", 1, pb.ReplicaState_REPLICA_STATE_ABSENT)
-	f.StopDepot(1)
+	f.FillDepot(1, 0)
+	f.SendHeartbeat(1)
 	d := newDispatcher(f.reconciler)
+	f.ageDamage(d, hedgeRepairWindow/2)
 	hung := f.planRound(d).copies[0]
 	listTrashAfterPass := func() []string {
 		f.planRound(d)
@@ -129,6 +131,16 @@ func TestFreeSpaceOfAHungDiskDoesNotKeepTheTrashElsewhere(t *testing.T) {
 	f.planCopiesAfter(d, hung, time.Hour, 1, time.Hour)
 
 	require.Empty(t, listTrashAfterPass())
+}
+
+func TestCopyFromASourceThatWentOfflineIsNotChargedToItsTarget(t *testing.T) {
+	f, d, stalled := planOneRepair(t)
+	f.Resolver.Directory.ReportUnreachable(stalled.items[0].sources[0].Depot.ID)
+
+	f.planCopiesAfter(d, stalled, time.Hour, 0.1, time.Hour)
+
+	require.True(t, stalled.isOverdue())
+	require.Empty(t, *d.slowSites.Load())
 }
 
 func TestHungCopyDoesNotKeepItsSourceAndItsSiteFromOtherRepairs(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// raiseMinReplicas starts the task of "policy set --replicas", and applies its one page.
-func (f *fixture) raiseMinReplicas(path string, count uint32) (taskID uint64) {
-	request := &pb.StartTaskRequest{Kind: pb.TaskKind_TASK_KIND_POLICY, Path: []byte(path), Change: &pb.PolicyChange{MinReplicas: count}}
+// raiseMinReplicas starts the task of "policy set --replicas" for /file, and applies its one page.
+func (f *fixture) raiseMinReplicas(count uint32) (taskID uint64) {
+	request := &pb.StartTaskRequest{Kind: pb.TaskKind_TASK_KIND_POLICY, Path: []byte("/file"), Change: &pb.PolicyChange{MinReplicas: count}}
 	taskID = f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_StartTask{StartTask: request}}).GetTaskId()
 	advance := &pb.AdvanceTaskCommand{Id: taskID}
 	for _, depot := range f.Depots {
@@ -24,8 +24,8 @@ func (f *fixture) raiseMinReplicas(path string, count uint32) (taskID uint64) {
 func TestCopiesForARaisedMinimumAreNoRepairWhileTheirTaskIsOpen(t *testing.T) {
 	f := newFixture(t, 6)
 	f.SaveFile("/file", 1, 1, 2, 3)
-	f.raiseMinReplicas("/file", 4)
-	taskID := f.raiseMinReplicas("/file", 5)
+	f.raiseMinReplicas(4)
+	taskID := f.raiseMinReplicas(5)
 	require.Zero(t, f.surveyDamage().UnderReplicatedExtents)
 	require.Equal(t, plan.PriorityPolicy, f.planRound(newDispatcher(f.reconciler)).copies[0].items[0].task.priority)
 
@@ -37,7 +37,19 @@ func TestCopiesForARaisedMinimumAreNoRepairWhileTheirTaskIsOpen(t *testing.T) {
 func TestLossDuringARaiseOfTheMinimumIsDamage(t *testing.T) {
 	f := newFixture(t, 6)
 	f.SaveFile("/file", 1, 1, 2, 3)
-	f.raiseMinReplicas("/file", 5)
+	f.raiseMinReplicas(5)
 	f.StopDepot(3)
 	require.EqualValues(t, 1, f.surveyDamage().UnderReplicatedExtents)
+}
+
+func TestLostHolderDoesNotMakeTheCopiesForARaisedMinimumARepair(t *testing.T) {
+	f := newFixture(t, 6)
+	f.ReportListedSpace([]int64{8, 8, 8, 8, 0, 0})
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.raiseMinReplicas(5)
+	f.StopDepot(3)
+
+	f.runRoundsUntilReplicaCount(newDispatcher(f.reconciler), 4)
+
+	require.Zero(t, f.surveyDamage().UnderReplicatedExtents)
 }

@@ -121,7 +121,8 @@ func (r *round) addCopies(extent *plan.Extent, work plan.Work, isHedge bool) att
 			return // further copies are less urgent than the first copies of other extents
 		}
 		sites = exnode.SubtractSites(sites, usedSites)
-		if copyCount := len(usedSites) - len(work.CoveredSites); len(work.LastingSites)+copyCount >= extent.File.Policy.MinReplicas && !extent.IsDisplaced() {
+		isAtK := len(work.LastingSites)+len(usedSites)-len(work.CoveredSites) >= extent.File.Policy.MinReplicas
+		if (isAtK || !extent.MayClaimSpace()) && !extent.IsDisplaced() {
 			sites = exnode.SubtractSites(sites, r.snapshot.Space.ReservedSites)
 		}
 		site, next := r.addCopy(extent, work.Sources, sites, pace)

@@ -85,7 +85,9 @@ func (d *dispatcher) queueWork(ctx context.Context, scanned plan.Scope, submit f
 		if isAffected == (scanned == plan.ScopeAffected) { // both scanners may visit an extent
 			if work.IsBelowK() {
 				result.backlog.addRepair(current, work, extent)
-				work.TargetSites = budget.selectSites(current.Space, work.TargetSites, extent.Length)
+				if !extent.IsRemoved { // the trash is repaired last
+					work.TargetSites = budget.selectSites(current.Space, work.TargetSites, extent.Length)
+				}
 			}
 			result.findings.AddExtent(extent, work)
 		}
@@ -154,7 +156,7 @@ func (d *dispatcher) compareWithScan(last scanResult) (haveDepotsChanged, haveEx
 	haveDepotsChanged = !maps.Equal(last.conditions, plan.ReadConditions(view, d.config.Resolver))
 	if last.hasBlockedWork && !haveDepotsChanged {
 		space := plan.ReadSpace(view, d.config.Resolver)
-		space.ReservedSites = d.reclaimer.GetReservedSites()
+		d.reclaimer.ApplyReservations(space)
 		haveDepotsChanged = last.findings.IsOutdatedBy(space)
 	}
 	return haveDepotsChanged, view.GetLastUnsettledRevision() != last.lastUnsettled

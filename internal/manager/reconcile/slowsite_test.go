@@ -46,16 +46,19 @@ func TestTrashIsPurgedIfTheFreeSpaceCannotBeReachedInTime(t *testing.T) {
 	f.FillDepot(5, 0)
 	f.SendHeartbeat(5)
 	f.MarkReplicas("/file", 1, pb.ReplicaState_REPLICA_STATE_ABSENT)
-	f.StopDepot(1)
-	listTrashAfterPass := func(extentsPerMinute int64) []string {
+	f.FillDepot(1, 0)
+	f.SendHeartbeat(1)
+	listTrashAfterPass := func(extentsPerMinute int64, age time.Duration) []string {
 		d := f.newDispatcherWithBusyLink(extentsPerMinute * audittest.ExtentLength)
+		f.ageDamage(d, age)
 		f.planRound(d)
 		f.reclaimSpace(d)
 		return f.ListTrash()
 	}
 
-	require.Len(t, listTrashAfterPass(40), 2)
-	require.Equal(t, []string{"/at-slow-site"}, listTrashAfterPass(2))
+	require.Len(t, listTrashAfterPass(40, time.Minute), 2)
+	require.Len(t, listTrashAfterPass(2, -time.Hour), 2, "the repair is not overdue")
+	require.Equal(t, []string{"/at-slow-site"}, listTrashAfterPass(2, time.Minute))
 }
 
 func TestRepairUsesAnExcludedSiteIfTheOthersAreTooSlow(t *testing.T) {

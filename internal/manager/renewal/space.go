@@ -16,7 +16,12 @@ import (
 func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.Depot) *pb.ClusterSpace {
 	space, sites, siteBytes := &pb.ClusterSpace{}, map[exnode.Site]*pb.ClusterSpace_Site{}, view.SumBytesBySite()
 	depotCounts := view.Depots().CountUndrainedBySite(omittedDepots...)
+	var uncountedBytes int64
+	for _, byteCount := range siteBytes {
+		uncountedBytes += byteCount
+	}
 	for _, depot := range r.listCountedDepots(view, omittedDepots) {
+		uncountedBytes -= view.GetDepotUsage(depot.Number).Bytes
 		// A depot that a new manager has not heard from adds its site, but no
 		// space. Without the site, the rule would keep room for too few losses.
 		site := sites[depot.Site]
@@ -34,6 +39,7 @@ func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.De
 		site.DeficitBytes += min(entry.DeficitBytes, listedBytes)
 		site.MaxDepotFreeBytes, site.MaxDepotCapacityBytes = max(site.MaxDepotFreeBytes, freeBytes), max(site.MaxDepotCapacityBytes, listedBytes+freeBytes)
 	}
+	space.NeedsRepair = uncountedBytes > 0
 	return space
 }
 

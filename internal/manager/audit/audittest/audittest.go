@@ -100,6 +100,42 @@ func (c *Cluster) StopDepot(number catalog.DepotNumber) {
 	c.Resolver.Directory.ReportUnreachable(c.Depots[number].ID)
 }
 
+// LoseDepot is StopDepot for a depot that is not awaited, because its leases end at once.
+func (c *Cluster) LoseDepot(number catalog.DepotNumber) {
+	c.StopDepot(number)
+	id := c.Depots[number].ID
+	deadline := c.Resolver.Directory.Get(id).OfflineSince.Add(time.Nanosecond)
+	c.Resolver.Leases.RecordSweep(id, lease.Sweep{Revision: c.Catalog.GetView().Revision(), Deadline: deadline})
+}
+
+// ReportListedSpace makes heartbeats report capacities, in extents and at the depot's number minus one, of which the listed bytes are used.
+func (c *Cluster) ReportListedSpace(capacities []int64) {
+	c.EditHeartbeat = func(number catalog.DepotNumber, request *pb.HeartbeatRequest) {
+		request.CapacityBytes, request.UsedBytes = capacities[number-1]*ExtentLength, c.Catalog.GetView().GetDepotUsage(number).Bytes
+		request.FreeBytes, request.DeficitBytes = max(0, request.CapacityBytes-request.UsedBytes), max(0, request.UsedBytes-request.CapacityBytes)
+	}
+	c.SendHeartbeats()
+}
+
+// SendHeartbeats sends one for each depot that is online.
+func (c *Cluster) SendHeartbeats() {
+	for number, depot := range c.Depots {
+		if c.Resolver.Directory.Get(depot.ID).Online {
+			c.SendHeartbeat(number)
+		}
+	}
+}
+
+// DelistGarbage delists the replicas of the purged files, as the collector does.
+func (c *Cluster) DelistGarbage() {
+	command := &pb.CollectGarbageCommand{}
+	for content, err := range c.Catalog.GetView().ScanGarbage() {
+		require.NoError(c.t, err)
+		command.Contents = append(command.Contents, uint64(content))
+	}
+	c.Catalog.MustPropose(c.t.Context(), &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
+}
+
 // SaveFile saves a file of random extents on the given depots, whose count is its k.
 func (c *Cluster) SaveFile(path string, extentCount int, depots ...catalog.DepotNumber) {
 	ctx := catalogtest.WithUser(c.t.Context(), "alice")

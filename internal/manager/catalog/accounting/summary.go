@@ -76,6 +76,9 @@ func (s *Summary) Add(other Summary, sign int64) {
 	s.space = admission.SumDemands(s.space, other.space)
 }
 
+// GetSpace returns the depot space that the contents are entitled to. The caller must not modify it.
+func (s Summary) GetSpace() admission.Demand { return s.space }
+
 // AddContent counts a content's space, pins and charges if sign is 1, or subtracts them if sign is -1.
 func (s *Summary) AddContent(charge ContentCharge, sign int64) {
 	s.space.AddBytes(charge.Policy, sign*charge.Size)

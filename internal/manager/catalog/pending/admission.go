@@ -45,7 +45,7 @@ func (r *Reader) ReadPoolWithTrash(space *pb.ClusterSpace) admission.Pool {
 
 func (r *Reader) readPoolWithoutTrash(space *pb.ClusterSpace) admission.Pool {
 	pool, listedBytes := admission.Pool{DefaultReplicas: r.Settings().DefaultReplicas, Stored: r.Ledger.Live}, r.SumBytesBySite()
-	pool.RefusesAnyShortage = r.PredatesFormat(5)
+	pool.RefusesAnyShortage, pool.NeedsRepair = r.PredatesFormat(5), space.GetNeedsRepair()
 	depotCounts := r.Depots().CountUndrainedBySite() // a concurrent drain may have taken depots since the estimate
 	for _, estimate := range space.GetSites() {
 		site := exnode.Site(estimate.GetSite())

@@ -229,11 +229,12 @@ type MinReplicasRaise struct {
 
 // GetRepairThreshold returns the count of sites below which an extent of the content is damaged. That is k, except that the
 // replicas which an open task has yet to add for a higher k are no loss: they are copied like those of an augment.
-func (c Content) GetRepairThreshold(extent Extent) int {
+// goodSiteCount is the number of sites at which the extent has a good replica now.
+func (c Content) GetRepairThreshold(goodSiteCount int) int {
 	if c.Raise.TaskID == 0 {
 		return c.Policy.MinReplicas
 	}
-	return min(c.Policy.MinReplicas, max(c.Raise.FormerCount, len(extent.Replicas)))
+	return min(c.Policy.MinReplicas, max(c.Raise.FormerCount, goodSiteCount))
 }
 
 // GetRequester returns the user who has asked for the content's replica at a pinned site, or for its last one if site is empty.

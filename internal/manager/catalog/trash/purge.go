@@ -3,7 +3,10 @@ package trash
 import (
 	"cmp"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/admission"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
 	"github.com/suvela/depotfs/internal/manager/catalog/pending"
@@ -122,8 +125,36 @@ func (t *Transaction) purgeTrashItemByID(id core.TrashID) error {
 	return t.purgeTrashItem(item)
 }
 
+// ReadStoredDemand returns the demand of all files and the trash. Unlike the ledger, it omits the purged trees that await collection.
+func (r *Reader) ReadStoredDemand() (admission.Demand, error) {
+	trash, err := r.GetDirectory(core.TrashDirectory)
+	return admission.SumDemands(r.Ledger.Live, trash.Summary.GetSpace()), err
+}
+
+// DescribeShortage returns the precondition of a purge for missingBytes.
+func (r *Reader) DescribeShortage(missingBytes int64) (*pb.PurgeTrashCommand_Shortage, error) {
+	stored, err := r.ReadStoredDemand()
+	shortage := &pb.PurgeTrashCommand_Shortage{MissingBytes: missingBytes}
+	for class, byteCount := range admission.SumDemands(stored, r.ReadPoolWithTrash(nil).Reserved).Classes {
+		shortage.DemandBytes += byteCount * int64(class.TargetReplicas)
+	}
+	for _, count := range r.Depots().CountUndrainedBySite() {
+		shortage.DepotCount += uint32(count)
+	}
+	return shortage, err
+}
+
 // PurgeTrash executes the command that purges the named items, the expired ones, and then the oldest.
 func (t *Transaction) PurgeTrash(command *pb.PurgeTrashCommand) (*pb.PurgeTrashResult, error) {
+	if shortage := command.GetShortage(); shortage != nil {
+		current, err := t.DescribeShortage(0)
+		if err != nil {
+			return nil, err
+		}
+		if current.GetDemandBytes() <= shortage.GetDemandBytes()-shortage.GetMissingBytes() || current.GetDepotCount() > shortage.GetDepotCount() {
+			return nil, core.Reject(connect.CodeAborted, "the shortage of %d bytes has ended", shortage.GetMissingBytes())
+		}
+	}
 	for _, id := range command.GetIds() {
 		if err := t.purgeTrashItemByID(core.TrashID(id)); err != nil {
 			return nil, err

@@ -12,7 +12,8 @@ import (
 type Extent struct {
 	catalog.Extent
 	File       catalog.Content
-	IsRemoved  bool             // its file is in the trash
+	IsRemoved  bool             // its file is in the trash, or IsPurged
+	IsPurged   bool             // its file has left the trash, and awaits collection
 	Resolved   []exnode.Replica // the effective state of each of Replicas
 	Conditions Conditions
 	// blockedIndexes are those of the unreachable replicas whose depots still send heartbeats.
@@ -26,6 +27,16 @@ type Extent struct {
 
 // IsDisplaced reports whether e is a result of ApplyDisplacement.
 func (e *Extent) IsDisplaced() bool { return len(e.displacedDepots) > 0 }
+
+// IsLost reports whether every replica is corrupt or absent. One that is unreachable, or whose last read failed, may still be good.
+func (e *Extent) IsLost() bool {
+	health := exnode.AssessHealth(e.Resolved, 0)
+	return health.IsLost() && health.Uncertain == 0
+}
+
+// MayClaimSpace reports whether room is made for the essential copies of e. Those of the trash use only
+// space that nothing else needs, unless a drain waits for them.
+func (e *Extent) MayClaimSpace() bool { return !e.IsRemoved || e.FindDrainingReplica() >= 0 }
 
 // FindAffectedReplica returns the index of the first replica on a depot that is not usable, or -1.
 func (e *Extent) FindAffectedReplica() int {

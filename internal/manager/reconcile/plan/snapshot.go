@@ -24,9 +24,9 @@ type Snapshot struct {
 	UnansweredSites []exnode.Site
 	// OverloadedSites cannot receive in time the repairs that could go there. Only the leader sets them.
 	OverloadedSites []exnode.Site
-	// isLocatedRemoved is Extent.IsRemoved of the files in the directory of locatedContent.
-	locatedContent   catalog.Content
-	isLocatedRemoved bool
+	// isLocatedRemoved and isLocatedPurged are Extent.IsRemoved and IsPurged of the files in the directory of locatedContent.
+	locatedContent                    catalog.Content
+	isLocatedRemoved, isLocatedPurged bool
 }
 
 // NewSnapshot reads the conditions and the space of the depots.
@@ -53,11 +53,31 @@ func (s *Snapshot) ReadUnresolvedExtent(id catalog.ExtentID) (*Extent, error) {
 		return nil, err
 	}
 	if !s.locatedContent.HasSameDirectory(content) {
-		_, isLive, _ := s.View.GetContentPath(content) // it only orders the work
-		s.locatedContent, s.isLocatedRemoved = content, !isLive
+		_, isLive, pathErr := s.View.GetContentPath(content)
+		isPurged := false
+		if !isLive {
+			isPurged, err = s.View.IsAwaitingCollection(content.ID)
+		}
+		if err = cmp.Or(pathErr, err); err != nil {
+			return nil, err
+		}
+		s.locatedContent, s.isLocatedRemoved, s.isLocatedPurged = content, !isLive, isPurged
 	}
-	content.Policy.MinReplicas = content.GetRepairThreshold(extent)
-	return &Extent{Extent: extent, File: content, IsRemoved: s.isLocatedRemoved, Conditions: s.Conditions}, nil
+	if content.Raise.TaskID != 0 {
+		content.Policy.MinReplicas = content.GetRepairThreshold(len(s.ListSites(extent, ConditionUsable)))
+	}
+	return &Extent{Extent: extent, File: content, IsRemoved: s.isLocatedRemoved, IsPurged: s.isLocatedPurged, Conditions: s.Conditions}, nil
+}
+
+// ListSites returns the sites at which the catalog lists a verified replica of extent on a depot in one of conditions.
+func (s *Snapshot) ListSites(extent catalog.Extent, conditions ...Condition) (sites []exnode.Site) {
+	for _, replica := range extent.Replicas {
+		depot, _ := s.View.Depots().Get(replica.Depot)
+		if replica.State == exnode.StateVerified && slices.Contains(conditions, s.Conditions[replica.Depot]) && !slices.Contains(sites, depot.Site) {
+			sites = append(sites, depot.Site)
+		}
+	}
+	return sites
 }
 
 // EnsureResolved sets extent.Resolved, unless that is set.

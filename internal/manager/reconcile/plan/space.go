@@ -36,6 +36,8 @@ type SpaceMap struct {
 	Depots   map[exnode.Site][]*DepotSpace
 	// ReservedSites are short of space for essential copies, and take no others.
 	ReservedSites []exnode.Site
+	// IsTrashPaused means that copies of the trash could take space that an essential copy or its moves will need.
+	IsTrashPaused bool
 	// PenalizedSites have recently been unreachable as targets, or have only depots whose copies are overdue.
 	PenalizedSites []exnode.Site
 }
@@ -110,10 +112,12 @@ func (m *SpaceMap) HasSpace(sites []exnode.Site, length int64) bool {
 func (m *SpaceMap) listTargetSites(extent *Extent, work Work) []exnode.Site {
 	return slices.DeleteFunc(slices.Clone(m.Sites), func(site exnode.Site) bool {
 		switch {
+		case m.IsTrashPaused && !extent.MayClaimSpace() && !extent.IsDisplaced():
+			return true
+		case slices.Contains(m.ReservedSites, site) && !extent.IsDisplaced() && (!work.IsEssential || !extent.MayClaimSpace()):
+			return true
 		case work.IsEssential:
 			return slices.Contains(work.LastingSites, site)
-		case slices.Contains(m.ReservedSites, site) && !extent.IsDisplaced():
-			return true
 		default:
 			isAllowed := !slices.Contains(work.CoveredSites, site) && !slices.Contains(extent.File.Policy.ExcludedSites, site)
 			return !slices.Contains(work.MissingPins, site) && (work.MissingCount == 0 || !isAllowed)

@@ -142,8 +142,7 @@ func (s *Snapshot) surveyExtents(ids []catalog.ExtentID) (part Survey, err error
 		part.MissingBytes += extent.Length * int64(max(work.MissingCount, len(work.MissingPins)))
 		health, minReplicas := exnode.AssessHealth(extent.Resolved, 0), extent.File.Policy.MinReplicas
 		// Removal is the remedy for a file that is lost for good, and must end its report.
-		isDiscarded := extent.IsRemoved && health.IsLost() && health.Uncertain == 0
-		if extent.File.IsPending() || isDiscarded || health.Satisfies(minReplicas) {
+		if extent.File.IsPending() || extent.IsRemoved && extent.IsLost() || health.Satisfies(minReplicas) {
 			continue
 		}
 		if reason, isDelayed := getDelayReason(work); isDelayed {

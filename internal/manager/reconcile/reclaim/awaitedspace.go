@@ -10,7 +10,7 @@ import (
 	"github.com/suvela/depotfs/internal/placement"
 )
 
-// restartTimeout is how long a purge for anything but a repair waits for a depot that has gone offline with free space.
+// restartTimeout is how long a purge for a blocked upload waits for a depot that has gone offline with free space.
 const restartTimeout = 10 * time.Second
 
 // unknownFreeBytes stands for the free space of a depot that has been down since this manager started. In doubt, the trash stays.

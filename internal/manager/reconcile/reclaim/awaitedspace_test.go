@@ -1,79 +1,61 @@
 package reclaim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
-	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 func TestTrashOutlastsTheRestartOfADepotWithFreeSpace(t *testing.T) {
-	for _, need := range []string{"upload", "drain"} {
+	for _, need := range []string{"upload", "drain", "repair"} {
 		t.Run(need, func(t *testing.T) {
-			f := newFixture(t, 4)
-			f.SetRepairWindow(4 * time.Hour)
+			f := newListedFixture(t, 8, 8, 1, 8, 8)
 			f.AddTrash("/removed", 1, 2, 3)
-			f.FillDepot(3, 0)
-			f.SendHeartbeat(3)
-			shortages := []Shortage{{Sites: []exnode.Site{"site-03"}, IsEssential: true, MissingBytes: 1}}
-			if need == "upload" {
-				shortages = nil
+			switch need {
+			case "upload":
+				f.loseDepots(5)
 				_, err := f.Catalog.OpenUpload(t.Context(), &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: 1000}, 1<<20)
 				require.NoError(t, err)
+			case "drain":
+				f.SaveFile("/file", 1, 1, 2, 5)
+				f.drainSite("site-05")
+			case "repair":
+				f.SaveFile("/file", 1, 1, 2, 5)
+				f.loseDepots(5)
 			}
+			f.SendHeartbeats()
 			f.StopDepot(4)
-			require.Equal(t, []string{"/removed"}, f.purgeAndListTrash(shortages...))
+			require.Equal(t, []string{"/removed"}, f.purgeAndListTrash())
 
 			f.SetRepairWindow(time.Nanosecond) // the depot is no longer awaited
-			require.Empty(t, f.purgeAndListTrash(shortages...))
+			require.Empty(t, f.purgeAndListTrash())
 		})
 	}
 }
 
-func TestOnlyTheRepairOfASavedFilePurgesTrashDuringARestart(t *testing.T) {
-	f := newFixture(t, 4)
-	f.SetRepairWindow(4 * time.Hour)
-	f.AddTrash("/removed", 3)
+func TestRestartOfAHolderPurgesNothingForAPinThatWaits(t *testing.T) {
+	f := newListedFixture(t, 8, 8, 8, 1)
+	f.AddTrash("/removed", 1, 2, 4)
 	f.SaveFile("/file", 1, 1, 2, 3)
-	f.FillDepot(3, 0)
-	f.SendHeartbeat(3)
-	f.StopDepot(4)
-	listTrashAfterPass := func(scanned plan.Scope) []string {
-		findings := f.scanExtents(scanned)
-		require.True(t, findings.isRepairShort)
-		return f.runPurger(f.newReclaimer(), findings)
-	}
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 4, Sites: []string{"site-04"}})
+	f.SendHeartbeats()
+	f.StopDepot(3)
 
-	update := &pb.FileUpdate{Path: []byte("/pending"), Extents: []*pb.StoredExtent{catalogtest.NewExtent(0, 1, 2, 4)}}
-	command := f.Catalog.NewSaveCommand(t.Context(), f.Catalog.MustOpenUpload(t.Context(), nil), update)
-	confirmation := command.GetSaveFiles().GetConfirmation()
-	confirmation.Depots = slices.DeleteFunc(confirmation.Depots, func(depot *pb.Confirmation_Depot) bool { return depot.GetNumber() == 4 })
-	f.Catalog.MustPropose(t.Context(), command)
-	require.Equal(t, []string{"/removed"}, listTrashAfterPass(plan.ScopeAffected))
-
-	f.MarkReplicas("/file", 3, pb.ReplicaState_REPLICA_STATE_ABSENT)
-	require.Empty(t, listTrashAfterPass(plan.ScopeUnsettled))
+	require.Equal(t, []string{"/removed"}, f.purgeAndListTrash())
 }
 
-func TestScanFromDuringARestartPurgesNoTrashAfterIt(t *testing.T) {
-	f := newFixture(t, 4)
-	f.SetRepairWindow(4 * time.Hour)
-	f.AddTrash("/removed", 3)
-	f.FillDepot(3, 0)
-	f.SendHeartbeat(3)
-	f.StopDepot(4)
-	result := f.scanExtents(plan.ScopeUnsettled)
-	result.Shortages = []Shortage{{Sites: []exnode.Site{"site-03"}, IsEssential: true, MissingBytes: 1}}
+func TestLoweredCapacityPurgesOnlyWhatCannotMove(t *testing.T) {
+	f := newListedFixture(t, 8, 8, 8, 8)
+	f.AddTrash("/older", 1, 2, 3)
+	f.AddTrash("/newer", 1, 2, 3)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.ReportListedSpace([]int64{2, 8, 8, 8})
+	f.StopDepot(2)
+	require.Len(t, f.purgeAndListTrash(), 2, "site 4 has room, although nothing moves while depot 2 is down")
 
-	f.SendHeartbeat(4)
-	require.Equal(t, []string{"/removed"}, f.runPurger(f.newReclaimer(), result))
-
-	result.awaitedSpace[0].OfflineSince = time.Now().Add(-restartTimeout)
-	require.Empty(t, f.runPurger(f.newReclaimer(), result))
+	f.ReportListedSpace([]int64{2, 8, 8, 0})
+	require.Equal(t, []string{"/newer"}, f.purgeAndListTrash())
 }

@@ -26,18 +26,18 @@ func TestBytesInFlightThatFillTheDepotsCountOnceAgainstTheTrash(t *testing.T) {
 	}
 	fillDepots()
 	purger := f.newReclaimer()
-	require.Len(t, f.runPurger(purger, f.newFindings()), 9, "4 of the 6 extents are stored")
-	require.Len(t, f.runPurger(purger, f.newFindings()), 9, "the purged space is pending")
+	require.Len(t, f.runPurger(purger), 9, "4 of the 6 extents are stored")
+	require.Len(t, f.runPurger(purger), 9, "the purged space is pending")
 
-	f.delistGarbage()
+	f.DelistGarbage()
 	for number := catalog.DepotNumber(1); number <= 3; number++ {
 		f.drainFreeQueue(number)
 	}
 	purger.purges = nil
 	fillDepots()
 	for range freshHeartbeatCount {
-		require.Len(t, f.runPurger(purger, f.newFindings()), 9, "all extents may be stored")
+		require.Len(t, f.runPurger(purger), 9, "all extents may be stored")
 		f.sendUploadHeartbeat(&pb.UpdateUploadRequest{Token: opened.GetToken(), RemainingBytes: 6 * audittest.ExtentLength})
 	}
-	require.Len(t, f.runPurger(purger, f.newFindings()), 3, "the client has stored nothing, so the unlisted bytes are orphans")
+	require.Len(t, f.runPurger(purger), 3, "the client has stored nothing, so the unlisted bytes are orphans")
 }

@@ -30,8 +30,6 @@ type runningDisplacement struct {
 
 // displacerState follows the displacements of the [displacementPlanner] to their end.
 type displacerState struct {
-	// excesses has the shortages of the depots above their capacity, if the last pass could displace nothing.
-	excesses      []*Findings
 	entries       map[catalog.ExtentID][]runningDisplacement
 	finished      releaseLedger // of the displacements that have delisted their replica
 	reservedSites []exnode.Site
@@ -47,7 +45,6 @@ func (r *Reclaimer) displaceReplicas(ctx context.Context, current *plan.Snapshot
 		shortages = append(shortages, result.Shortages...)
 	}
 	slices.SortFunc(shortages, compareShortages)
-	r.excesses = nil // only a new plan proves that they remain
 	isShort := isRepairShort(shortages)
 	displaced, err := r.updateEntries(current, isShort)
 	if err != nil {
@@ -79,7 +76,10 @@ func (r *Reclaimer) displaceReplicas(ctx context.Context, current *plan.Snapshot
 	}
 	r.config.DisplacedReplicas.Add(float64(len(planner.planned)))
 	r.updateReservedSites(hasEssentialWork, planner.reservedSites, shortages)
-	r.published.Store(&publishedState{r.entries, r.reservedSites})
+	// The pause ends if no more room can be made, so that a repair which cannot finish does not stop those of the trash.
+	isTrashPaused := isShort && len(r.entries)+len(r.finished)+len(r.purges) > 0 ||
+		!isShort && slices.ContainsFunc(shortages, func(next Shortage) bool { return next.isTrashRepair && next.MissingBytes > 0 })
+	r.published.Store(&publishedState{r.entries, r.reservedSites, hasEssentialWork && isTrashPaused})
 	if len(displaced) > 0 {
 		r.config.QueueExtents(ctx, displaced)
 	}
@@ -99,9 +99,6 @@ func (r *Reclaimer) runPlanner(planner *displacementPlanner, shortages []Shortag
 			"new_displacements", len(planner.planned), "running_displacements", len(r.entries), "duration", duration)
 	}
 	r.nextPlanAt, r.idleUntil = time.Now().Add(duration), time.Now().Add(idlePlanFactor*duration)
-	if len(r.entries)+len(r.finished)+len(planner.planned) == 0 {
-		r.excesses = []*Findings{{Space: planner.space, Shortages: listExcesses(planner.space)}}
-	}
 }
 
 // updateReservedSites reserves the space that displacements and purges make for a repair, until the repair has used it.
@@ -115,16 +112,6 @@ func (r *Reclaimer) updateReservedSites(hasEssentialWork bool, sites []exnode.Si
 		}
 	}
 	r.reservedSites = plan.ListDistinctSites(r.reservedSites, sites)
-}
-
-// listExcesses describes the depots above their capacity as shortages.
-func listExcesses(space *plan.SpaceMap) (shortages []Shortage) {
-	for _, depot := range space.ListDepots(space.Sites) {
-		if depot.FreeBytes < 0 {
-			shortages = append(shortages, Shortage{Sites: []exnode.Site{depot.Site}, IsEssential: true, MissingBytes: -depot.FreeBytes})
-		}
-	}
-	return shortages
 }
 
 // updateEntries drops the displacements that have ended, and enters the others into the

@@ -2,6 +2,7 @@ package reclaim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,7 +46,35 @@ func TestLostFileInTheTrashDoesNotBlockADrain(t *testing.T) {
 	f.Catalog.MustPropose(t.Context(), &pb.Command{Caller: &pb.Caller{Admin: true}, Operation: &pb.Command_SetDraining{SetDraining: drain}})
 
 	f.runPass(f.scanExtents(plan.ScopeAffected))
-	f.delistGarbage()
+	f.DelistGarbage()
 
 	require.Zero(t, f.Catalog.GetView().GetDepotUsage(3).Replicas)
+}
+
+func TestReadErrorMakesTheTrashLostToADrainOnlyOnceItHasLasted(t *testing.T) {
+	f := newListedFixture(t, 8, 8, 8, 8)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.MarkReplicas("/file", 3, pb.ReplicaState_REPLICA_STATE_UNKNOWN)
+	f.MarkReplicas("/file", 1, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.MarkReplicas("/file", 2, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/file")}}})
+	f.drainSite("site-03")
+	purger := f.newReclaimer()
+	require.Equal(t, []string{"/file"}, f.runPurger(purger))
+
+	f.ageDamage(purger, time.Hour)
+
+	require.Empty(t, f.runPurger(purger))
+}
+
+func TestDrainThatTheLiveFilesCannotFinishPurgesNothing(t *testing.T) {
+	f := newListedFixture(t, 8, 8, 8, 1)
+	f.AddTrash("/removed", 1, 2, 3)
+	f.SaveFile("/file", 2, 1, 2, 3)
+	f.drainSite("site-03")
+	f.SendHeartbeats()
+	require.Equal(t, []string{"/removed"}, f.purgeAndListTrash())
+
+	f.ReportListedSpace([]int64{8, 8, 8, 2})
+	require.Empty(t, f.purgeAndListTrash())
 }

@@ -5,21 +5,20 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 // Shortage is copies that need space at any of the same sites.
 type Shortage struct {
-	Sites        []exnode.Site
-	IsEssential  bool
-	Length       int64 // of the longest extent
-	ByteCount    int64
-	MissingBytes int64 // of byteCount, for which no space is free
-	// hasPenalizedSpace means that a target site that has just failed to answer has room, and that the extents have more than one replica.
-	hasPenalizedSpace bool
+	Sites         []exnode.Site
+	IsEssential   bool
+	Length        int64 // of the longest extent
+	ByteCount     int64
+	MissingBytes  int64 // of byteCount, for which no space is free
+	isTrashRepair bool
 }
 
 func (s Shortage) isUnmetRepair() bool { return s.IsEssential && s.MissingBytes > 0 }
@@ -49,52 +48,68 @@ type Findings struct {
 	HasEssentialWork bool // that can start, or that waits for space
 
 	isRepairShort bool
-	// hasSavedExtentBelowK leaves out pending files, whose uploads replace missing replicas themselves.
-	hasSavedExtentBelowK bool
-	// These say which kinds of file have an extent that blocks a drain.
-	isDrainBlockedByTrash, isDrainBlockedBySavedFile bool
-	undrainedSiteCount                               int
-	// awaitedSpace is missing from Space, although its depots may be back by now.
-	awaitedSpace    []directory.Entry
-	unansweredSites []exnode.Site
+	// foundSince has, for each kind of damage, the start of the period in which every scan has found some, or zero.
+	foundSince [damageKindCount]time.Time
+	// isDrainBlockedByTrash is true if [blocksDrain] is, or may become so, for an extent in the trash.
+	isDrainBlockedByTrash bool
+	undrainedSiteCount    int
 	// groups has the copies so far. Its size does not grow with their number.
 	groups map[shortageKey]Shortage
 }
 
+// damageKind is a state of an extent whose duration matters to a purge.
+type damageKind int
+
+const (
+	damageBelowK      damageKind = iota // of a live extent with a source; it includes the wait for a depot
+	damageLastReplica                   // likewise
+	damageUnreadable                    // in the trash and on a draining depot, without a verified replica
+	damageKindCount
+)
+
 type shortageKey struct {
-	sites                          string
-	isEssential, hasPenalizedSpace bool
-	lengthClass                    int
+	sites                      string
+	isEssential, isTrashRepair bool
+	lengthClass                int
 }
 
 // NewFindings starts the findings of a scan of current.
 func NewFindings(current *plan.Snapshot) *Findings {
 	return &Findings{
-		Space: current.Space, awaitedSpace: listAwaitedSpace(current), groups: map[shortageKey]Shortage{},
-		undrainedSiteCount: len(current.View.Depots().CountUndrainedBySite()), unansweredSites: current.UnansweredSites,
+		Space: current.Space, groups: map[shortageKey]Shortage{}, undrainedSiteCount: len(current.View.Depots().CountUndrainedBySite()),
 	}
 }
 
 // AddExtent records the copies that take extent to k, or else one, unless every target site has a penalty.
 func (f *Findings) AddExtent(extent *plan.Extent, work plan.Work) {
-	f.HasEssentialWork = f.HasEssentialWork || work.IsEssential && len(work.TargetSites) > 0
-	f.hasSavedExtentBelowK = f.hasSavedExtentBelowK || work.IsBelowK() && !extent.File.IsPending()
-	if blocksDrain(extent, f.undrainedSiteCount) {
-		f.isDrainBlockedByTrash = f.isDrainBlockedByTrash || extent.IsRemoved
-		f.isDrainBlockedBySavedFile = f.isDrainBlockedBySavedFile || !extent.IsRemoved
+	isEssential, minReplicas := work.IsEssential && extent.MayClaimSpace(), extent.File.Policy.MinReplicas
+	f.HasEssentialWork = f.HasEssentialWork || isEssential && len(work.TargetSites) > 0
+	if extent.IsRemoved && blocksDrain(extent, f.undrainedSiteCount, true) {
+		if f.isDrainBlockedByTrash = true; len(work.Survivors) == 0 {
+			f.foundSince[damageUnreadable] = f.Space.ReadAt
+		}
 	}
-	sites := exnode.SubtractSites(work.TargetSites, f.Space.PenalizedSites)
-	if len(sites) == 0 {
-		return
+	if !extent.IsRemoved && len(work.Survivors) < minReplicas && (len(work.TargetSites) > 0 || !work.IsEssential) {
+		if f.foundSince[damageBelowK] = f.Space.ReadAt; len(work.Survivors) == 1 {
+			f.foundSince[damageLastReplica] = f.Space.ReadAt
+		}
 	}
-	copyCount := min(max(extent.File.Policy.MinReplicas-len(work.LastingSites), 1), len(sites))
-	hasPenalizedSpace := len(work.LastingSites) > 1 && slices.ContainsFunc(f.unansweredSites, func(site exnode.Site) bool {
-		return slices.Contains(work.TargetSites, site) && f.Space.HasSpace([]exnode.Site{site}, extent.Length)
+	sites := work.TargetSites
+	if f.Space.IsTrashPaused && work.IsEssential && work.IsBlocked { // the pause must not hide its cause
+		sites = exnode.SubtractSites(f.Space.Sites, work.LastingSites)
+	}
+	f.addCopies(max(minReplicas-len(work.LastingSites), 1), Shortage{
+		Sites: exnode.SubtractSites(sites, f.Space.PenalizedSites), Length: extent.Length, IsEssential: isEssential, isTrashRepair: work.IsEssential && !isEssential,
 	})
-	key := shortageKey{plan.FormatSiteKey(sites), work.IsEssential, hasPenalizedSpace, bits.Len64(uint64(extent.Length))}
-	f.groups[key] = Shortage{
-		Sites: sites, IsEssential: work.IsEssential, hasPenalizedSpace: hasPenalizedSpace,
-		Length: max(extent.Length, f.groups[key].Length), ByteCount: f.groups[key].ByteCount + int64(copyCount)*extent.Length,
+}
+
+// addCopies records up to copyCount copies of one extent, each at another one of next.Sites.
+func (f *Findings) addCopies(copyCount int, next Shortage) {
+	if len(next.Sites) > 0 {
+		key := shortageKey{plan.FormatSiteKey(next.Sites), next.IsEssential, next.isTrashRepair, bits.Len64(uint64(next.Length))}
+		next.ByteCount = f.groups[key].ByteCount + int64(min(copyCount, len(next.Sites)))*next.Length
+		next.Length = max(next.Length, f.groups[key].Length)
+		f.groups[key] = next
 	}
 }
 
@@ -116,6 +131,7 @@ func (f *Findings) ComputeShortages() {
 // IsOutdatedBy reports whether space has other sites or reservations than the scan had, or has gained room for one of its shortages.
 func (f *Findings) IsOutdatedBy(space *plan.SpaceMap) bool {
 	return !slices.Equal(space.Sites, f.Space.Sites) || !slices.Equal(space.ReservedSites, f.Space.ReservedSites) ||
+		space.IsTrashPaused != f.Space.IsTrashPaused ||
 		slices.ContainsFunc(f.Shortages, func(next Shortage) bool {
 			return space.HasSpace(next.Sites, next.Length) && !f.Space.HasSpace(next.Sites, next.Length)
 		})

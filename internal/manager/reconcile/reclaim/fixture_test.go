@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
@@ -16,7 +17,8 @@ import (
 
 type fixture struct {
 	*audittest.Cluster
-	t *testing.T
+	t              *testing.T
+	penalizedSites []exnode.Site
 }
 
 // newFixture returns a cluster whose repair window is so short that no outage is waited out.
@@ -26,7 +28,7 @@ func newFixture(t *testing.T, siteCount int) *fixture {
 
 func newSizedFixture(t *testing.T, siteCount int, capacity int64) *fixture {
 	t.Parallel()
-	f := &fixture{audittest.Start(t, siteCount, capacity), t}
+	f := &fixture{Cluster: audittest.Start(t, siteCount, capacity), t: t}
 	f.SetRepairWindow(time.Nanosecond)
 	return f
 }
@@ -35,13 +37,20 @@ func (f *fixture) newReclaimer() *Reclaimer {
 	return New(Config{
 		Catalog: f.Catalog.Catalog, Resolver: f.Resolver, Depots: f.DepotClient, Logger: f.Logger,
 		DisplacedReplicas: prometheus.NewCounter(prometheus.CounterOpts{}),
-		NewSnapshot:       func(view *catalog.View) *plan.Snapshot { return plan.NewSnapshot(view, f.Resolver) },
+		NewSnapshot:       f.newSnapshot,
 		QueueExtents:      func(context.Context, []*plan.Extent) {},
+		SumRunningCopies:  func() map[catalog.DepotNumber]int64 { return nil },
 	})
 }
 
+func (f *fixture) newSnapshot(view *catalog.View) *plan.Snapshot {
+	current := plan.NewSnapshot(view, f.Resolver)
+	current.Space.PenalizedSites = f.penalizedSites
+	return current
+}
+
 func (f *fixture) scanExtents(scanned plan.Scope) *Findings {
-	current := plan.NewSnapshot(f.Catalog.GetView(), f.Resolver)
+	current := f.newSnapshot(f.Catalog.GetView())
 	defer current.Close()
 	findings := NewFindings(current)
 	require.NoError(f.t, current.VisitExtents(scanned, func(extent *plan.Extent) error {
@@ -60,15 +69,6 @@ func (f *fixture) runPass(findings *Findings) []string {
 	return f.ListTrash()
 }
 
-func (f *fixture) delistGarbage() {
-	command := &pb.CollectGarbageCommand{}
-	for content, err := range f.Catalog.GetView().ScanGarbage() {
-		require.NoError(f.t, err)
-		command.Contents = append(command.Contents, uint64(content))
-	}
-	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
-}
-
 func (f *fixture) drainFreeQueue(number catalog.DepotNumber) {
 	f.DeliverFrees(number)
 	dequeue := &pb.DequeueFreesCommand{}
@@ -79,35 +79,83 @@ func (f *fixture) drainFreeQueue(number catalog.DepotNumber) {
 	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_DequeueFrees{DequeueFrees: dequeue}})
 }
 
-// newFindings returns shortages as if a scan had just found them.
-func (f *fixture) newFindings(shortages ...Shortage) *Findings {
-	return &Findings{Space: plan.ReadSpace(f.Catalog.GetView(), f.Resolver), HasEssentialWork: true, Shortages: shortages}
+// damageFile saves a file on depots, and loses its replicas on the first of them, which has no space for new ones.
+func (f *fixture) damageFile(path string, depots ...catalog.DepotNumber) {
+	f.SaveFile(path, 1, depots...)
+	f.MarkReplicas(path, depots[0], pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.FillDepot(depots[0], 0)
+	f.SendHeartbeat(depots[0])
 }
 
-// runPurger runs one pass, and returns the paths of the items that are left.
-func (f *fixture) runPurger(purger *Reclaimer, result *Findings) []string {
-	current := plan.NewSnapshot(f.Catalog.GetView(), f.Resolver)
+// runPurger scans, runs one pass of the purge, and returns the paths of the items that are left.
+func (f *fixture) runPurger(purger *Reclaimer) []string {
+	for scanned := range plan.ScopeCount {
+		purger.PublishFindings(scanned, f.scanExtents(scanned))
+	}
+	current := purger.config.NewSnapshot(f.Catalog.GetView())
 	defer current.Close()
-	require.NoError(f.t, purger.purgeForSpace(f.t.Context(), current, []*Findings{result}))
+	purger.nextSearchAt, purger.nextScanAt = time.Time{}, time.Time{}
+	require.NoError(f.t, purger.purgeTrash(f.t.Context(), current))
 	return f.ListTrash()
 }
 
 // purgeAndListTrash runs passes until the client of each open upload has reported that it has stored nothing.
-func (f *fixture) purgeAndListTrash(shortages ...Shortage) (paths []string) {
+func (f *fixture) purgeAndListTrash() (paths []string) {
 	purger := f.newReclaimer()
 	for range freshHeartbeatCount {
-		f.runPurger(purger, f.newFindings(shortages...))
+		f.runPurger(purger)
 		for upload := range f.Catalog.GetView().ScanActiveUploads() {
 			if token := (&pb.UploadToken{Id: uint64(upload.ID), Generation: upload.Generation}); upload.RemainingBytes > 0 {
 				f.sendUploadHeartbeat(&pb.UpdateUploadRequest{Token: token, RemainingBytes: upload.RemainingBytes})
 			}
 		}
 	}
-	purger.nextSearchAt = time.Time{}
-	return f.runPurger(purger, f.newFindings(shortages...))
+	return f.runPurger(purger)
 }
 
 func (f *fixture) sendUploadHeartbeat(request *pb.UpdateUploadRequest) {
 	f.Catalog.AdvanceTime(time.Nanosecond) // the trash must not expire
 	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_UpdateUpload{UpdateUpload: &pb.UpdateUploadCommand{Request: request}}})
+}
+
+// newListedFixture returns a cluster with a repair window of 4 h, and capacities as in ReportListedSpace.
+func newListedFixture(t *testing.T, capacities ...int64) *fixture {
+	f := newFixture(t, len(capacities))
+	f.SetRepairWindow(4 * time.Hour)
+	f.ReportListedSpace(capacities)
+	return f
+}
+
+// loseDepots stops depots, and ends the wait for them.
+func (f *fixture) loseDepots(numbers ...catalog.DepotNumber) {
+	for _, number := range numbers {
+		f.LoseDepot(number)
+	}
+	f.SendHeartbeats()
+}
+
+func (f *fixture) drainSite(site string) {
+	drain := &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: site}, Draining: true}
+	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Caller: &pb.Caller{Admin: true}, Operation: &pb.Command_SetDraining{SetDraining: drain}})
+}
+
+func (f *fixture) changePolicy(path string, change *pb.PolicyChange) {
+	command := &pb.ChangePolicyCommand{Request: &pb.ChangePolicyRequest{Path: []byte(path), Change: change}}
+	for _, depot := range f.Depots {
+		command.OnlineSites = append(command.OnlineSites, string(depot.Site))
+	}
+	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_ChangePolicy{ChangePolicy: command}})
+}
+
+// ageDamage makes purger take the present damage as age old.
+func (f *fixture) ageDamage(purger *Reclaimer, age time.Duration) {
+	for scanned := range plan.ScopeCount {
+		findings := f.scanExtents(scanned)
+		for kind, since := range findings.foundSince {
+			if !since.IsZero() {
+				findings.foundSince[kind] = since.Add(-age)
+			}
+		}
+		purger.findings[scanned].Store(findings)
+	}
 }

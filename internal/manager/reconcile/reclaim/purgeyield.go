@@ -21,7 +21,7 @@ const (
 	toleratedFutilePurges = 1
 	// The first delay is this part of the repair window, and the longest is this multiple of it.
 	purgeDelayDivisor, maxPurgeDelayFactor = 16, 16
-	// While a saved extent below k waits for a site's space, the delay is at most this part of the repair window.
+	// While a live extent is below k, the delay is at most this part of the repair window.
 	repairPurgeDelayDivisor = 8
 )
 
@@ -66,7 +66,7 @@ func (r *Reclaimer) followPurge(current *plan.Snapshot, bytesByDepot map[catalog
 }
 
 // assessPurges judges the purges whose space has been reported, and returns the sites for which nothing may be purged now.
-func (r *Reclaimer) assessPurges(current *plan.Snapshot, results []*Findings) (delayedSites []exnode.Site) {
+func (r *Reclaimer) assessPurges(current *plan.Snapshot) (delayedSites []exnode.Site) {
 	window := current.View.Settings().RepairWindow
 	for site, yield := range r.yields {
 		isPending := func(next release) bool {
@@ -84,19 +84,10 @@ func (r *Reclaimer) assessPurges(current *plan.Snapshot, results []*Findings) (d
 			}
 			yield.purgedAt, yield.futileAt = time.Time{}, time.Now()
 		}
-		isRepairDue := time.Since(yield.futileAt) >= window/repairPurgeDelayDivisor && isRepairShortAt(results, site)
+		isRepairDue := time.Since(yield.futileAt) >= window/repairPurgeDelayDivisor && r.getDamageAge(damageBelowK) > 0
 		if time.Now().Before(yield.retryAt) && (!isRepairDue || !yield.purgedAt.IsZero()) {
 			delayedSites = append(delayedSites, site)
 		}
 	}
 	return delayedSites
-}
-
-// isRepairShortAt reports whether a scan has found a saved extent below k, and an essential copy that lacks space and could go to site.
-func isRepairShortAt(results []*Findings, site exnode.Site) bool {
-	return slices.ContainsFunc(results, func(result *Findings) bool {
-		return result.hasSavedExtentBelowK && slices.ContainsFunc(result.Shortages, func(next Shortage) bool {
-			return next.isUnmetRepair() && slices.Contains(next.Sites, site)
-		})
-	})
 }

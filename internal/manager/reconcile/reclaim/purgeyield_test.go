@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/directory"
@@ -15,22 +14,23 @@ import (
 )
 
 func TestPurgesPauseWhileAnotherProgramTakesTheirSpace(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixture(t, 2)
 	f.SetRepairWindow(4 * time.Hour)
 	for index := range 8 {
 		f.AddTrash(fmt.Sprint("/item-", index), 1)
 	}
-	f.SendHeartbeat(1)
+	f.damageFile("/damaged", 1, 2)
 	var deficitBytes int64
 	f.EditHeartbeat = func(_ catalog.DepotNumber, request *pb.HeartbeatRequest) { request.DeficitBytes = deficitBytes }
-	purger, missing := f.newReclaimer(), Shortage{Sites: []exnode.Site{"site-01"}, IsEssential: true, MissingBytes: 1}
+	purger := f.newReclaimer()
+	f.ageDamage(purger, 4*time.Hour)
 	countItemsAfterPurge := func(takenBytes int64) int {
-		purger.nextSearchAt = time.Time{}
-		itemCount := len(f.runPurger(purger, f.newFindings(missing)))
+		itemCount := len(f.runPurger(purger))
 		if len(purger.purges) > 0 {
-			f.delistGarbage()
+			f.DelistGarbage()
 			f.drainFreeQueue(1)
-			f.runPurger(purger, f.newFindings())
+			f.runPurger(purger)
+			f.FillDepot(1, 0)
 			deficitBytes += takenBytes
 			f.SendHeartbeat(1)
 			purger.purges[0].reportedAt = time.Now()

@@ -1,4 +1,4 @@
-// Package reclaim makes room for the copies that no depot has space for. It purges trash (trash.go), evicts or moves other replicas
+// Package reclaim makes room for the copies that no depot has space for. It purges trash (purge.go), evicts or moves other replicas
 // (displacer.go, displacementplan.go), and frees the allocations that the catalog can never list (unlisted.go).
 //
 // It runs inside the leader's reconciler, whose scans supply the [Findings] and whose dispatcher carries out the displacements.
@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +38,8 @@ type Config struct {
 	QueueExtents func(context.Context, []*plan.Extent)
 	// ListRunningCopies returns the set of the allocations on a depot that a copy may still list.
 	ListRunningCopies func(exnode.DepotID) map[exnode.AllocationID]bool
+	// SumRunningCopies returns the bytes of those copies on each depot.
+	SumRunningCopies func() map[catalog.DepotNumber]int64
 }
 
 // Reclaimer makes room during one leadership. Its exported methods are safe for concurrent use, apart from RunPass.
@@ -57,6 +58,7 @@ type Reclaimer struct {
 type publishedState struct {
 	displacements map[catalog.ExtentID][]runningDisplacement
 	reservedSites []exnode.Site
+	isTrashPaused bool
 }
 
 // New returns a Reclaimer. The caller must call Run.
@@ -91,14 +93,28 @@ func (r *Reclaimer) RunPass(ctx context.Context) error {
 	current := r.config.NewSnapshot(view)
 	defer current.Close()
 	results, hasEssentialWork := r.listShortFindings(current.Space.Sites)
-	purgeErr := r.purgeForSpace(ctx, current, slices.Concat(results, r.excesses))
-	purgeErr = cmp.Or(purgeErr, r.purgeForDrain(ctx, current))
+	purgeErr := r.purgeTrash(ctx, current)
 	return cmp.Or(r.displaceReplicas(ctx, current, results, hasEssentialWork), purgeErr)
 }
 
 // PublishFindings replaces the findings of the last scan of scanned. The caller must not modify them afterwards.
 func (r *Reclaimer) PublishFindings(scanned plan.Scope, findings *Findings) {
+	for kind, since := range r.findings[scanned].Load().foundSince {
+		if !findings.foundSince[kind].IsZero() {
+			findings.foundSince[kind] = cmp.Or(since, findings.foundSince[kind])
+		}
+	}
 	r.findings[scanned].Store(findings)
+}
+
+// getDamageAge returns for how long the scans have found damage of a kind without a gap.
+func (r *Reclaimer) getDamageAge(kind damageKind) (age time.Duration) {
+	for index := range r.findings {
+		if since := r.findings[index].Load().foundSince[kind]; !since.IsZero() {
+			age = max(age, time.Since(since))
+		}
+	}
+	return age
 }
 
 // listShortFindings returns the findings that have shortages. It omits those of a scan that preceded the return of one of
@@ -116,6 +132,12 @@ func (r *Reclaimer) listShortFindings(sites []exnode.Site) (results []*Findings,
 
 // GetReservedSites returns the sites whose space is kept for essential copies. The caller must not modify them.
 func (r *Reclaimer) GetReservedSites() []exnode.Site { return r.published.Load().reservedSites }
+
+// ApplyReservations sets ReservedSites and IsTrashPaused of space.
+func (r *Reclaimer) ApplyReservations(space *plan.SpaceMap) {
+	state := r.published.Load()
+	space.ReservedSites, space.IsTrashPaused = state.reservedSites, state.isTrashPaused
+}
 
 // ApplyDisplacements returns extent with its displacements, unless its policy has changed since.
 func (r *Reclaimer) ApplyDisplacements(extent *plan.Extent) *plan.Extent {

@@ -36,22 +36,23 @@ func TestPurgedSpaceCountsUntilItsDepotReportsIt(t *testing.T) {
 	f.AddTrash("/older", 1, 2, 3)
 	f.AddTrash("/newer", 1, 2, 3)
 	f.SaveFile("/unrelated", 1, 2, 3)
-	f.SendHeartbeat(1)
-	purger, missing := f.newReclaimer(), Shortage{Sites: []exnode.Site{"site-01"}, IsEssential: true, MissingBytes: 1}
-	firstScan, expected := f.newFindings(missing), []string{"/newer"}
+	f.damageFile("/damaged", 1, 2, 3)
+	purger, expected := f.newReclaimer(), []string{"/newer"}
 
-	require.Equal(t, expected, f.runPurger(purger, firstScan))
-	require.Equal(t, expected, f.runPurger(purger, f.newFindings(missing)), "the replica is still listed")
-	f.delistGarbage()
+	require.Equal(t, expected, f.runPurger(purger))
+	require.Equal(t, expected, f.runPurger(purger), "the replica is still listed")
+	f.DelistGarbage()
 	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/unrelated"), Purge: true}}})
-	require.Equal(t, expected, f.runPurger(purger, f.newFindings(missing)), "the depot has not freed it")
+	require.Equal(t, expected, f.runPurger(purger), "the depot has not freed it")
 	f.drainFreeQueue(1)
-	require.Equal(t, expected, f.runPurger(purger, f.newFindings(missing)), "the depot has not reported its space")
+	require.Equal(t, expected, f.runPurger(purger), "the depot has not reported its space")
 	f.SendHeartbeat(1)
 	f.SendHeartbeat(1)
-	require.Equal(t, expected, f.runPurger(purger, firstScan), "the scan preceded the report")
+	require.Equal(t, expected, f.runPurger(purger), "the depot has room")
 
-	require.Empty(t, f.runPurger(purger, f.newFindings(missing)), "neither other garbage nor other depots delay the next purge")
+	f.FillDepot(1, 0)
+	f.SendHeartbeat(1)
+	require.Empty(t, f.runPurger(purger), "neither other garbage nor other depots delay the next purge")
 }
 
 func TestItemThatWasRestoredBeforeItsPurgePromisesNoSpace(t *testing.T) {
@@ -69,29 +70,34 @@ func TestItemThatWasRestoredBeforeItsPurgePromisesNoSpace(t *testing.T) {
 
 func TestShortagesAtOverlappingSitesDoNotCountThePurgedSpaceTwice(t *testing.T) {
 	f := newFixture(t, 4)
-	var shortages []Shortage
 	for index := range 4 {
 		f.AddTrash(fmt.Sprint("/item-", index), 1)
 	}
-	for _, site := range []exnode.Site{"site-02", "site-03", "site-04"} {
-		shortages = append(shortages, Shortage{Sites: []exnode.Site{"site-01", site}, IsEssential: true, MissingBytes: audittest.ExtentLength})
+	for depot := catalog.DepotNumber(2); depot <= 4; depot++ {
+		f.SaveFile(fmt.Sprint("/file-", depot), 1, 1, depot)
+		f.MarkReplicas(fmt.Sprint("/file-", depot), 1, pb.ReplicaState_REPLICA_STATE_ABSENT)
 	}
-	require.Equal(t, []string{"/item-3"}, f.purgeAndListTrash(shortages...))
+	for depot := range f.Depots {
+		f.FillDepot(depot, 0)
+		f.SendHeartbeat(depot)
+	}
+	require.Equal(t, []string{"/item-3"}, f.purgeAndListTrash())
 }
 
 func TestOnlyTrashThatFreesTheMissingSpaceIsPurged(t *testing.T) {
 	f := newFixture(t, 4)
-	f.SaveFile("/a-elsewhere", 1, 1, 2, 3)
-	f.SaveFile("/b-older", 1, 2, 3, 4)
-	f.SaveFile("/c-newer", 1, 2, 3, 4)
-	paths := []string{"/a-elsewhere", "/b-older", "/c-newer"}
-	for _, path := range paths {
-		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path)}}})
-	}
-	sites := []exnode.Site{f.Catalog.GetView().Depots().List()[3].Site}
-	require.Equal(t, paths, f.purgeAndListTrash(Shortage{Sites: sites, MissingBytes: 1}), "the copy is above k")
-	require.Equal(t, []string{"/a-elsewhere", "/c-newer"}, f.purgeAndListTrash(Shortage{Sites: sites, MissingBytes: 1, IsEssential: true}))
-	require.Equal(t, []string{"/a-elsewhere"}, f.purgeAndListTrash(Shortage{Sites: sites, MissingBytes: 1 << 30, IsEssential: true}), "any repair is worth a purge")
+	f.AddTrash("/a-elsewhere", 1, 2, 3)
+	f.AddTrash("/b-older", 2, 3, 4)
+	f.AddTrash("/c-newer", 2, 3, 4)
+	f.damageFile("/small", 4, 1, 2, 3)
+	require.Equal(t, []string{"/a-elsewhere", "/c-newer"}, f.purgeAndListTrash())
+
+	f.DelistGarbage()
+	f.drainFreeQueue(4)
+	f.SaveFile("/second", 1, 4, 1, 2, 3)
+	f.MarkReplicas("/second", 4, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.SendHeartbeat(4)
+	require.Equal(t, []string{"/a-elsewhere"}, f.purgeAndListTrash(), "any repair is worth a purge")
 }
 
 func TestBytesInFlightCountOnceAgainstTheTrash(t *testing.T) {

@@ -73,10 +73,10 @@ func (r *Reclaimer) listUploadNeeds(current *plan.Snapshot) (needs []spaceNeed) 
 			needs = append(needs, newSiteNeed([]exnode.Site{site.Site}, pinnedBytes-site.FreeBytes+site.SlackBytes, pending))
 		}
 	}
-	return append(needs, func(freed SiteBytes) int64 {
+	return append(needs, func(selected *purgeEffect) int64 {
 		purged := admission.Pool{Sites: slices.Clone(pool.Sites), Reserved: admission.Demand{Classes: pool.Reserved.Classes}}
 		for index, site := range pool.Sites {
-			purged.Sites[index].FreeBytes = max(site.FreeBytes, site.SlackBytes) + pending[site.Site] + freed[site.Site]
+			purged.Sites[index].FreeBytes = max(site.FreeBytes, site.SlackBytes) + pending[site.Site] + selected.freed[site.Site]
 		}
 		return purged.CountMissingUploadBytes()
 	})

@@ -5,28 +5,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 func TestHeartbeatFromBeforeAFreeDoesNotEndItsRelease(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixture(t, 2)
 	f.AddTrash("/older", 1)
 	f.AddTrash("/newer", 1)
-	f.SendHeartbeat(1)
-	purger, missing := f.newReclaimer(), Shortage{Sites: []exnode.Site{"site-01"}, IsEssential: true, MissingBytes: 1}
-	require.Equal(t, []string{"/newer"}, f.runPurger(purger, f.newFindings(missing)))
+	f.damageFile("/damaged", 1, 2)
+	purger := f.newReclaimer()
+	require.Equal(t, []string{"/newer"}, f.runPurger(purger))
 	deliverDelayed := f.PrepareHeartbeat(1)
-	f.delistGarbage()
+	f.DelistGarbage()
 	f.drainFreeQueue(1)
-	f.runPurger(purger, f.newFindings())
+	f.runPurger(purger)
 
 	deliverDelayed()
 
 	for range 3 {
-		require.Equal(t, []string{"/newer"}, f.runPurger(purger, f.newFindings(missing)))
+		require.Equal(t, []string{"/newer"}, f.runPurger(purger))
 	}
 }
 
@@ -47,10 +46,10 @@ func TestUnlistedBytesAreAnUploadsOwnUntilItsClientReportsOtherwise(t *testing.T
 				Token: opened.GetToken(), RemainingBytes: uploadBytes, Progress: &pb.UploadProgress{DoneBytes: doneBytes, TotalBytes: uploadBytes},
 			}
 			for range freshHeartbeatCount {
-				require.Equal(t, []string{"/removed"}, f.runPurger(purger, f.newFindings()))
+				require.Equal(t, []string{"/removed"}, f.runPurger(purger))
 				f.sendUploadHeartbeat(update)
 			}
-			require.Equal(t, doneBytes == 0, len(f.runPurger(purger, f.newFindings())) == 0)
+			require.Equal(t, doneBytes == 0, len(f.runPurger(purger)) == 0)
 		})
 	}
 }
