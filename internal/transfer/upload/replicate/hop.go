@@ -57,7 +57,11 @@ func (s *Scheduler) startHop(b *batch, h *hop, now time.Time) {
 
 // computeStallTimeout can allow for a busy path, because a silent hop is replaced long before it. It requires s.mutex.
 func (s *Scheduler) computeStallTimeout(b *batch) time.Duration {
-	return wait.ComputeBackoff(max(s.health.GetStallTimeout(), depotclient.DefaultStallTimeout), b.failureCount, link.MaxStallTimeout)
+	timeout := max(s.health.GetStallTimeout(), depotclient.DefaultStallTimeout)
+	if s.isBacklogged() {
+		timeout = max(timeout, s.computeAttemptTimeout())
+	}
+	return wait.ComputeBackoff(timeout, b.failureCount, link.MaxStallTimeout)
 }
 
 // prepareStore requires s.mutex, and returns a function that must run without it.
@@ -98,6 +102,9 @@ func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) fu
 		request.WriterRate = int64(s.goodput.GetRate())
 	} else if h.method == methodPull && h.upstream == nil {
 		request.IdleTimeout = s.computeIdleTimeout(b, h)
+		if b.hasData() { // a source that has begun to send is probably behind a full link
+			request.StartedIdleTimeout = s.computeAttemptTimeout()
+		}
 	}
 	request.OnLoad = func(load *pb.DepotLoad) { s.recordLoad(h, load) }
 	request.OnProgress = func(receivedBytes int64) {
@@ -202,7 +209,10 @@ func (s *Scheduler) recordProgress(b *batch, h *hop, receivedBytes int64) {
 		s.recordCompletion(h)
 	}
 	if (!h.isLocal || s.countRequiredSites(b) == 1) && receivedBytes > b.sentBytes {
-		s.goodput.Record(h.answeredAt, receivedBytes-b.sentBytes, 0)
+		// A replacement that is pulled from another site says nothing about the writer's link.
+		if !b.hasData() || h.method != methodPull || h.isChained || h.source.Site == s.config.WriterSite {
+			s.goodput.Record(h.answeredAt, receivedBytes-b.sentBytes, 0)
+		}
 		b.sentBytes, s.sentAt = receivedBytes, h.answeredAt
 	}
 	// The extents are as far as their replica with the kth most bytes.

@@ -121,7 +121,11 @@ func (s *Scheduler) estimateHopTime(b *batch, h *hop, now time.Time) time.Durati
 }
 
 // markLate does nothing, and returns false, if no other depot could replace that of h, or only one at a slow site.
+// While the writer's link has a backlog, a duplicate would only add to that, so h must have stalled.
 func (s *Scheduler) markLate(b *batch, h *hop, now time.Time) bool {
+	if s.isBacklogged() && !s.isHopStalled(b, h, now) {
+		return false
+	}
 	h.isLate = true
 	if len(b.listSites()) < s.countRequiredSites(b) {
 		target, err := s.chooseTarget(b, now)
