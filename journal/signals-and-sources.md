@@ -10,3 +10,17 @@ Groups were ordered by their newest write. An append to an old step, a sidecar, 
 | A lower counter counts if all its files are newer | An append to a step of one file still completes the half-written one, and so does a sidecar of a step whose source was removed |
 | A lower counter counts if its file has not grown | A `touch` or an edit of an attribute completes it |
 | **A lower counter counts if a known name of the same form is seen created again or truncated** | Chosen. A rewrite that fits between two scans is missed, which only delays a publication |
+
+## The guide's flags
+
+A model read each code's source. No real code was run.
+
+| Code | What it does | Consequence |
+|---|---|---|
+| AMReX 2c15f2434b | Only `Amr::writePlotFileDoit` and `Amr::checkPoint` rename, and not with `async_out=1`. With it, the main thread writes the next `Header` while the previous data may still be queued | `rename` and `next` both have a condition |
+| openPMD-api 617407d8 | Only the linear modes close an iteration when the next is accessed. WarpX's `CloseStep` leaves back-transformed iterations open | `next` has a condition |
+| Athena++ 5756e631 | Writes each file in place, within one call. `NAME.final.rst` and the history have no counter, and are no outputs | `next` is safe |
+| FLASH, from excerpts of `IO_output.F90` | Writes in place, and wraps the counter at `rolling_checkpoint` | `next` is safe, and must allow for a rewrite |
+| zarr | Its caller chooses the order of the chunks | `next` has a condition |
+
+The alternative for openPMD was to remove `next` outputs on a shared file system only at success. That would fill the scratch disk of every FLASH and Athena++ job, and still publish open iterations.

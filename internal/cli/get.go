@@ -37,7 +37,7 @@ matches nothing is an error.`,
 		Example: `  depotfs get /runs/42 ./run-42
   depotfs get /runs/42 ./plots --include 'plt_*' --exclude '*.tmp'
   depotfs get /runs/43 ./run-43 --follow --linger 30m
-  srun -N4 sh -c 'depotfs get /runs/42 /scratch/run-42 --shard $SLURM_PROCID/4'
+  srun -N4 -n4 sh -c 'depotfs get /runs/42 /scratch/run-42 --shard $SLURM_PROCID/4'
   depotfs get /runs/42 --tar - > "$ARCHIVE/run-42.tar"
   depotfs get --exnode run-42.exnode ./run-42`,
 		Args: func(command *cobra.Command, arguments []string) error {

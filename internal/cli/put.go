@@ -72,7 +72,7 @@ files after their run has ended, use --remove-source --watch --until-file .`,
   depotfs put ./run-42 /runs/42 --watch --until-file ./run-42.done --remove-source \
       --output 'rename:plt#' --output 'next:sedov_hdf5_chk_#'
   depotfs put --atomic ./chk00100 /runs/42/chk00100
-  srun -N4 sh -c 'depotfs put /scratch/run-42 /runs/42 --shard $SLURM_PROCID/4'
+  srun -N4 -n4 sh -c 'depotfs put /scratch/run-42 /runs/42 --shard $SLURM_PROCID/4'
   tar -c logs | depotfs put - /runs/42/logs.tar`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: a.withRemoteArgument(lastArgument, func(ctx context.Context, c *client.Client, arguments []string) error {

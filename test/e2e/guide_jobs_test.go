@@ -174,9 +174,57 @@ func testTapeRecipeOfTheGuide(t *testing.T, user harness.User) {
 	require.Equal(t, 1, runRecipe(checkRecipe), "checksum prints nothing")
 }
 
+func testRestartRecipeOfTheGuide(t *testing.T, user harness.User) {
+	shell, run := newGuideShell(t, user), newWatchedRun(t, user, "/restarted/42")
+	run.writeVersion("", "chk99000/Header chk100000/Header", "header")
+	user.MustRun("put", run.source+"/", run.remotePath, "--partial", "--output", "rename:chk*")
+	script := strings.ReplaceAll(shell.readScript("restart from the newest published one"), "/runs/", "/restarted/")
+	scratch := t.TempDir()
+	require.Zero(t, shell.startScript(t.Context(), script, "output="+scratch)())
+	require.Equal(t, map[string]string{"chk100000/Header": "header"}, readFiles(t, scratch))
+}
+
+// slurmScript is srun in a job with 2 nodes of 4 tasks. As in Slurm, the job's task count overrides --ntasks-per-node.
+const slurmScript = `export SLURM_JOB_ID=7 SLURM_NNODES=2
+srun() {
+	local task_count=8 tasks=()
+	for (( ; ; )); do case $1 in --ntasks) task_count=$2; shift 2;; --ntasks-per-node) shift 2;; -*) shift;; *) break;; esac; done
+	[ $task_count = 2 ] || return 99
+	for node in 0 1; do SLURM_NODEID=$node "$@" & tasks+=($!); done
+	wait ${tasks[0]} && wait ${tasks[1]}
+}
+`
+
+func testNodeLocalRecipeOfTheGuide(t *testing.T, user harness.User) {
+	const job = `for node in 0 1; do
+	until [ -d node$node/run-42 ]; do kill -0 $! || exit 1; sleep 0.1; done
+done
+until [ $(depotfs uploads ls /local-disks/42 | grep -c 'of attempt 7.0') = 2 ]; do kill -0 $! || exit 1; sleep 0.1; done
+for node in 0 1; do
+	mkdir node$node/run-42/plt1.temp && echo $node > node$node/run-42/plt1.temp/rank$node && mv node$node/run-42/plt1{.temp,}
+done
+echo 0 > status && mv status run-42.done && wait $!`
+	shell := newGuideShell(t, user)
+	recipe := strings.NewReplacer("/runs/", "/local-disks/", "/local/", "node$SLURM_NODEID/").Replace(shell.readScript("### Node-local disks"))
+	require.Zero(t, shell.startScript(t.Context(), slurmScript+recipe+job, "SCRATCH="+shell.directory)())
+	newWatchedRun(t, user, "/local-disks/42").requireWhole("", map[string]string{"plt1/rank0": "0\n", "plt1/rank1": "1\n"})
+}
+
+func TestShardedWatchOfTheManualHasAnotherAttemptAfterARequeue(t *testing.T) {
+	t.Parallel()
+	manual, err := os.ReadFile("../../docs/shards.md")
+	require.NoError(t, err)
+	argument := regexp.MustCompile(`--watch.*--shard \S+ --attempt (\S+)`).FindSubmatch(manual)
+	require.NotNil(t, argument)
+	script := fmt.Sprintf(`SLURM_JOB_ID=7; unset SLURM_RESTART_COUNT; first=%s; SLURM_RESTART_COUNT=1; [ "$first" != %[1]s ]`, argument[1])
+	require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", script).Run())
+}
+
 func TestCopyRecipesOfTheGuide(t *testing.T) {
 	t.Parallel()
 	admin := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Managers: 1, Replicas: 1}).AdminAt("site-01")
 	t.Run("staging", func(t *testing.T) { testStagingRecipeOfTheGuide(t, admin.ForTest(t)) })
+	t.Run("restart", func(t *testing.T) { testRestartRecipeOfTheGuide(t, admin.ForTest(t)) })
+	t.Run("node-local", func(t *testing.T) { testNodeLocalRecipeOfTheGuide(t, admin.ForTest(t)) })
 	t.Run("tape", func(t *testing.T) { testTapeRecipeOfTheGuide(t, admin.ForTest(t)) })
 }

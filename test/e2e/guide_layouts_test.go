@@ -27,7 +27,7 @@ type layout struct {
 
 var simulationLayouts = []layout{
 	{
-		code: "AMReX", isRenamed: true, plotPattern: "plt*", checkpointPattern: "chk[0-9]*",
+		code: "AMReX, class Amr", isRenamed: true, plotPattern: "plt*", checkpointPattern: "chk[0-9]*",
 		plotFiles: []string{"plt%05d/Header", "plt%05d/Level_0/Cell_D_00000", "plt%05d/Level_0/Cell_D_00001",
 			"plt%05d/Level_1/Cell_D_00000"},
 		checkpointFiles: []string{"chk%05d/Header", "chk%05d/Level_0/SD_0_New_MF_D_00000"},
@@ -42,14 +42,21 @@ var simulationLayouts = []layout{
 			"Blast.block3.out1.%05d.vtk"},
 	},
 	{
-		code: "openPMD", plotPattern: "data_*", checkpointPattern: "checkpoint_[0-9]*.h5", checkpointFiles: []string{"checkpoint_%06d.h5"},
+		code: "openPMD, in order", plotPattern: "data_*", checkpointPattern: "checkpoint_[0-9]*.h5", checkpointFiles: []string{"checkpoint_%06d.h5"},
 		plotFiles: []string{"data_%06d.bp5/data.0", "data_%06d.bp5/data.1", "data_%06d.bp5/md.0", "data_%06d.bp5/md.idx"},
 	},
 }
 
 var zarrLayout = layout{
-	code: "zarr", plotFiles: []string{"v2.zarr/rho/%d.0.0", "v2.zarr/rho/%d.0.1"},
+	code: "zarr, in order", plotFiles: []string{"v2.zarr/rho/%d.0.0", "v2.zarr/rho/%d.0.1"},
 	checkpointFiles: []string{"v3.zarr/rho/c/%d/0/0", "v3.zarr/rho/c/%d/0/1"},
+}
+
+// getInPlaceLayout returns the layout of AMReX when it writes under the final names.
+func getInPlaceLayout(code string) layout {
+	inPlace := simulationLayouts[0]
+	inPlace.code, inPlace.isRenamed = code, false
+	return inPlace
 }
 
 // readFlags returns the flags that the guide gives for the code, as a shell reads them.
@@ -59,6 +66,10 @@ func (l layout) readFlags(t *testing.T) string {
 	match := regexp.MustCompile(regexp.QuoteMeta("| "+l.code+" | `") + "([^`]*)").FindSubmatch(guide)
 	require.NotNil(t, match, l.code)
 	return string(match[1])
+}
+
+func (l layout) startWatch(run watchedRun) *harness.Command {
+	return run.startWatch(strings.Fields("--remove-source " + strings.ReplaceAll(l.readFlags(run.t), "'", ""))...)
 }
 
 func (l layout) getTemporarySuffix() string {
@@ -96,10 +107,10 @@ func (l layout) writeStep(run watchedRun, step int) map[string]string {
 func TestDocumentedFlagsPublishAndFreeEachLayout(t *testing.T) {
 	t.Parallel()
 	tests := map[string]func(*testing.T, harness.User){}
-	for _, l := range append([]layout{zarrLayout}, simulationLayouts...) {
+	for _, l := range append([]layout{zarrLayout, getInPlaceLayout("AMReX, synchronous")}, simulationLayouts...) {
 		tests[l.code] = func(t *testing.T, user harness.User) {
 			run, expected := newWatchedRun(t, user, "/"+l.code), map[string]string{"run.log": "run.log"}
-			watch := run.startWatch(strings.Fields("--remove-source " + strings.ReplaceAll(l.readFlags(t), "'", ""))...)
+			watch := l.startWatch(run)
 			run.writeFile("run.log", "run.log")
 			first := l.writeStep(run, 9)
 			for _, files := range []map[string]string{first, l.writeStep(run, 10), l.writeStep(run, 11)} {
@@ -116,4 +127,33 @@ func TestDocumentedFlagsPublishAndFreeEachLayout(t *testing.T) {
 		}
 	}
 	runSubtests(t, localcluster.Options{Sites: 3}, tests)
+}
+
+// Each job begins its later steps before it has finished the first, with no open descriptor that the watch could see.
+func TestFirstRowOfEachCodeIsSafeForStepsThatOverlap(t *testing.T) {
+	t.Parallel()
+	openPMD, zarr := simulationLayouts[3], zarrLayout
+	openPMD.code, zarr.code = "openPMD", "zarr"
+	tests := map[string]func(*testing.T, harness.User){}
+	for _, l := range []layout{getInPlaceLayout("AMReX"), openPMD, zarr} {
+		tests[l.code] = func(t *testing.T, user harness.User) {
+			run, expected := newWatchedRun(t, user, "/"+l.code), map[string]string{}
+			watch := l.startWatch(run)
+			for step := range 3 {
+				maps.Copy(expected, l.writeStep(run, step))
+			}
+			run.waitForScan()
+			for name := range expected {
+				run.runGet(name).RequireExitCode(3)
+				require.FileExists(t, run.source+"/"+name)
+				expected[name] += ", finished"
+				run.writeFile(name, expected[name])
+			}
+			expected = readFiles(t, run.source)
+			run.endWatch(watch)
+			run.requireWhole("", expected)
+			run.requireLocalNames()
+		}
+	}
+	runSubtests(t, localcluster.Options{Sites: 1, Managers: 1, Replicas: 1}, tests)
 }
