@@ -58,6 +58,7 @@ func testImportPublishesAndReplaces(t *testing.T, user harness.User) {
 	require.Empty(t, user.MustRun("trash", "ls", "/copy", "--json").Stdout, "an unchanged output is not replaced")
 
 	second := run.renameIntoPlace("plt1", "Header Level_0/c", "second")
+	user.MustRun("put", "--atomic", run.source+"/plt1", run.remotePath+"/plt1")
 	user.MustRun("import", saveRun(), "/copy")
 	copied.requireWhole("plt1", second)
 	require.Equal(t, []string{"/copy/plt1", "/copy/restart.h5"}, listExportedOutputs(user, "/copy"))

@@ -90,7 +90,7 @@ func testShardsOfAReplacedOutput(t *testing.T, user harness.User) {
 	runPut(user, run.source, run.remotePath, "--output", "rename:chk")
 	runGetShard(user, run.remotePath, directory, "0/2")
 	expected := run.renameIntoPlace("chk", "a b c d e f new", "other")
-	runPut(user, run.source, run.remotePath, "--output", "rename:chk")
+	runPut(user, "--atomic", run.source+"/chk", run.remotePath+"/chk")
 	require.Contains(t, user.MustRun("get", run.remotePath, directory, "--shard", "1/2").Stderr, "not delivered one whole version")
 	require.Equal(t, expected, readFiles(t, directory+"/chk"))
 }

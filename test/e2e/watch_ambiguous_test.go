@@ -48,21 +48,25 @@ func TestDeclaredOutputsResolveAmbiguousExecutions(t *testing.T) {
 }
 
 var versionCases = map[string]ambiguousCase{
-	"plain put rewrites an output with fewer files": func(first, second watchedRun) {
-		first.writeVersion("plt1", "rank0 rank1", "same")
+	"only an atomic put rewrites an output with fewer files": func(first, second watchedRun) {
+		whole := first.writeVersion("plt1", "rank0 rank1", "same")
 		runPut(first.user, append([]string{first.source, first.remotePath}, renameFlags...)...)
 		expected := second.writeVersion("plt1", "rank0", "same")
 		runPut(second.user, second.source, second.remotePath)
+		first.requireWhole("plt1", whole)
+		runPut(second.user, "--atomic", second.source+"/plt1", second.remotePath+"/plt1")
 		first.requireWhole("plt1", expected)
 		expected = second.writeVersion("other", "rank2", "third")
-		runPut(second.user, second.source+"/other", second.remotePath+"/plt1")
+		runPut(second.user, "--atomic", second.source+"/other", second.remotePath+"/plt1")
 		first.requireWhole("plt1", expected)
 	},
 	"new names follow a partial watch": func(first, second watchedRun) {
 		first.writeVersion("plt1", "pid4711", "first")
 		first.endWatch(first.startWatch(append([]string{"--partial"}, renameFlags...)...))
-		expected := second.writeVersion("plt1", "pid815", "second")
-		second.endWatch(second.startWatch(renameFlags...))
+		watch := second.startWatch(renameFlags...)
+		second.waitForScan()
+		expected := second.renameIntoPlace("plt1", "pid815", "second")
+		second.endWatch(watch)
 		first.requireWhole("plt1", expected)
 	},
 	"other names follow a removal": func(run, _ watchedRun) {
@@ -120,8 +124,10 @@ var renameCases = map[string]ambiguousCase{
 		run.waitUntilRemoved("output/plt1")
 		killCommand(run.t, watch)
 		run.renameEntry("output", "output_old")
+		watch = run.startWatch(renameFlags...)
+		run.waitForScan()
 		next := run.renameIntoPlace("output/plt2", "a", "next")
-		run.endWatch(run.startWatch(renameFlags...))
+		run.endWatch(watch)
 		run.requireWhole("output_old/plt2", kept)
 		run.requireWhole("output/plt2", next)
 		run.requireWhole("output/plt1", map[string]string{"a": "removed", "b": "removed"})

@@ -15,7 +15,6 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/node/localcluster"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -354,7 +353,7 @@ func testAtomicPut(t *testing.T, admin harness.User) {
 
 	run.writeFile("a", "second")
 	require.Contains(t, user.Run("put", run.source, run.remotePath, "--include", "a").RequireExitCode(6).Stderr,
-		"leave out /atomic/chk/level/b")
+		"leaves out 2 of its entries")
 	run.deleteEntries("level")
 	harness.WriteRandomFile(t, run.source+"/large", 2<<20)
 	admin.MustRun("user", "quota", "atomic", "1MiB")
@@ -446,7 +445,7 @@ func testPartPassesAnOutputThatItLacks(t *testing.T, user harness.User) {
 	first.requireLocalNames()
 }
 
-// The first part has exited before the second stages anything. By name, the counter 10 sorts before 9.
+// The first part has exited before the second stages anything. So it has not passed plt8, which may have been written last.
 func testLatePartOfAFailedJob(t *testing.T, user harness.User) {
 	first, late := newWatchedRun(t, user, "/late-part"), newWatchedRun(t, user, "/late-part")
 	flags := []string{"--output", "next:chk_#.*", "--output", "rename:plt*"}
@@ -457,25 +456,22 @@ func testLatePartOfAFailedJob(t *testing.T, user harness.User) {
 	first.crashJob(watch)
 	late.crashJob(late.startPart("1/2", flags...))
 	late.requireExitCodes(map[string]int{"": 6, "chk_9.rank0": 0, "chk_9.rank1": 0, "chk_10.rank0": 0, "chk_10.rank1": 0,
-		"chk_11.rank0": 3, "chk_11.rank1": 3, "chk_12.rank1": 3, "plt8": 0, "plt9": 3, "plt10/rank0": 0, "plt10/rank1": 0, "plt11": 3})
+		"chk_11.rank0": 3, "chk_11.rank1": 3, "chk_12.rank1": 3, "plt8": 3, "plt9": 3, "plt10/rank0": 0, "plt10/rank1": 0, "plt11": 3})
 }
 
 func testLatePartAfterAKilledOne(t *testing.T, user harness.User) {
 	killed, late := newWatchedRun(t, user, "/killed-part"), newWatchedRun(t, user, "/killed-part")
-	flags := []string{"--output", "rename:plt#"}
+	flags := []string{"--output", "next:chk_#.*"}
 	killedWatch, lateWatch := killed.startPart("0/2", flags...), late.startPart("1/2", flags...)
 	killed.waitForScan()
-	killed.renameIntoPlace("plt2", "rank0", "state")
-	late.renameIntoPlace("plt2", "rank1", "state")
-	late.waitUntilPublished("plt2", map[string]string{"rank0": "state", "rank1": "state"})
+	killed.writeVersion(".", "chk_1.meta chk_1.rank0 chk_2.rank0", "state")
+	late.writeVersion(".", "chk_1.meta chk_2.rank1", "state")
+	late.waitUntilSaved("chk_1.meta", []byte("state"))
+	harness.WaitUntil(t, "the publication of chk_1.rank0", func() bool { return late.runGet("chk_1.rank0").ExitCode == 0 })
 	killCommand(t, killedWatch)
-	expected := late.renameIntoPlace("plt1", "rank1", "state")
+	late.writeVersion(".", "chk_1.rank1 chk_3.rank1", "state")
 	late.crashJob(lateWatch)
-	isPublished := late.runGet("plt1").ExitCode == 0
-
-	killed.crashJob(killed.startPart("0/2", flags...))
-	late.requireWhole("plt1", expected)
-	knownbug.ExpectFailure(t, isPublished, "a killed part blocks the outputs that it has passed, until its watch is run again")
+	late.requireExitCodes(map[string]int{"chk_1.rank0": 0, "chk_1.rank1": 0, "chk_2.rank0": 3, "chk_2.rank1": 3})
 }
 
 // The first part does not stage plt1 again, but does not lack it either.
@@ -491,7 +487,7 @@ func testFailedPartKeepsItsPublishedLeftover(t *testing.T, user harness.User) {
 	late.writeVersion(".", "plt1/rank1 plt2/rank1", "second job")
 	late.crashJob(late.startPart("1/2", flags...))
 	late.requireWhole("plt1", published)
-	late.requireWhole("plt2", map[string]string{"rank1": "second job"})
+	late.runGet("plt2").RequireExitCode(3)
 }
 
 // The first job leaves a part of each output on the first disk, and some on the second.

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
@@ -24,9 +25,12 @@ func (p publisher) requireSealInSeries(expected pb.OutputState, seriesID, sortKe
 	p.requireSeal(expected, "/run/"+seriesID+sortKey, seal)
 }
 
-func TestFailedPartIsEmptyOnlyInItsPassedRanges(t *testing.T) {
+func TestFailedPartOfFormat5IsEmptyOnlyInItsPassedRanges(t *testing.T) {
 	t.Parallel()
-	s := startSession(t)
+	fixture := catalogtest.New(t)
+	fixture.Log.CommandFormat = 5
+	fixture.AddSites(3)
+	s := session{Fixture: fixture, t: t}.switchUser("alice")
 	failed, late := s.startWatch("a", "job", 0, 2), s.startWatch("b", "job", 1, 2)
 	failed.stage("/run/plt3", "b=half")
 	require.NoError(t, failed.tryFail("2", "6"))
@@ -57,6 +61,6 @@ func TestPartFailureCompletesNoOtherPartOrAttempt(t *testing.T) {
 func TestInvalidPartFailureIsRejected(t *testing.T) {
 	t.Parallel()
 	requireErrorCode(t, connect.CodeInvalidArgument, startSession(t).startWatch("a", "job", 0, 0).tryFail("", "9"))
-	longKey := string(make([]byte, pbconv.MaxPartFailureBytes))
+	longKey := string(make([]byte, pbconv.MaxPartHistoryBytes))
 	requireErrorCode(t, connect.CodeInvalidArgument, startSession(t).startWatch("a", "job", 0, 2).tryFail("", longKey))
 }

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -26,6 +27,8 @@ type modelVersion struct {
 	hasFailed                       bool
 	needsEveryPart, hasOrdinaryPart bool
 	unmerged                        modelFiles
+	filledParts                     map[uint32]bool // those that are not empty
+	lacksDeclaration                bool
 
 	// Of a version at its path.
 	isPublished bool
@@ -33,7 +36,8 @@ type modelVersion struct {
 }
 
 func newModelVersion() *modelVersion {
-	return &modelVersion{files: modelFiles{}, directories: map[string]bool{}, sealedParts: map[uint32]bool{}, receipts: map[string]bool{}}
+	return &modelVersion{files: modelFiles{}, directories: map[string]bool{}, sealedParts: map[uint32]bool{}, receipts: map[string]bool{},
+		filledParts: map[uint32]bool{}}
 }
 
 func (v *modelVersion) countEntries() int { return 1 + len(v.files) + len(v.directories) }
@@ -50,6 +54,15 @@ func (v *modelVersion) isSubsetOf(other *modelVersion) bool {
 		}
 	}
 	return v.countEntries() < other.countEntries()
+}
+
+func hasAllKeys[Key comparable, Value any](set, subset map[Key]Value) bool {
+	for key := range subset {
+		if _, found := set[key]; !found {
+			return false
+		}
+	}
+	return true
 }
 
 // modelStage holds the unpublished versions of an attempt.
@@ -214,7 +227,7 @@ func (m *runModel) stageFile(client *modelClient, output, name, text string) con
 	return 0
 }
 
-func (m *runModel) sealOutput(client *modelClient, output string, needsEveryPart bool) (pb.OutputState, connect.Code) {
+func (m *runModel) sealOutput(client *modelClient, output string, needsEveryPart, lacksDeclaration bool) (pb.OutputState, connect.Code) {
 	attempt, own := client.attempt, client.getPart(output)
 	if state := m.getRunState(client); state == pb.RunState_RUN_STATE_WAITING || state == pb.RunState_RUN_STATE_CONTESTED {
 		return pb.OutputState_OUTPUT_STATE_BLOCKED, 0
@@ -224,8 +237,12 @@ func (m *runModel) sealOutput(client *modelClient, output string, needsEveryPart
 	whole := attempt.stage.wholes[output]
 	switch {
 	case attempt.partCount <= 1 && own != nil:
-		delete(attempt.stage.parts, modelPartID{output, 0})
-		return m.publishVersion(output, own), 0
+		own.lacksDeclaration = lacksDeclaration
+		state := m.publishVersion(output, own, false)
+		if state != pb.OutputState_OUTPUT_STATE_FAILED {
+			delete(attempt.stage.parts, modelPartID{output, 0})
+		}
+		return state, 0
 	case attempt.partCount <= 1 && m.outputs[output] != nil && m.outputs[output].isPublished:
 		return pb.OutputState_OUTPUT_STATE_PUBLISHED, 0
 	case attempt.stage.isSealed[output] && own != nil:
@@ -240,7 +257,8 @@ func (m *runModel) sealOutput(client *modelClient, output string, needsEveryPart
 		whole = newModelVersion()
 		attempt.stage.wholes[output] = whole
 	}
-	if !whole.hasFailed && !whole.sealedParts[client.part] {
+	if !whole.hasFailed && !whole.sealedParts[client.part] && !attempt.succeeded[client.part] {
+		whole.lacksDeclaration = whole.lacksDeclaration || own != nil && lacksDeclaration
 		whole.needsEveryPart, whole.hasOrdinaryPart = whole.needsEveryPart || needsEveryPart, whole.hasOrdinaryPart || !needsEveryPart
 		m.mergePart(client, output, whole)
 	}
@@ -262,7 +280,7 @@ func (m *runModel) mergePart(client *modelClient, output string, whole *modelVer
 	}
 	maps.Copy(whole.files, own.files)
 	maps.Copy(whole.directories, own.directories)
-	whole.sealedParts[client.part] = true
+	whole.sealedParts[client.part], whole.filledParts[client.part] = true, true
 	delete(client.attempt.stage.parts, modelPartID{output, client.part})
 }
 
@@ -277,16 +295,31 @@ func (m *runModel) publishIfSealed(attempt *modelAttempt, output string) pb.Outp
 			return pb.OutputState_OUTPUT_STATE_SEALED
 		}
 	}
-	delete(attempt.stage.wholes, output)
-	attempt.stage.isSealed[output] = true
-	return m.publishVersion(output, whole)
+	state := m.publishVersion(output, whole, len(whole.filledParts) < int(attempt.partCount))
+	switch state {
+	case pb.OutputState_OUTPUT_STATE_FAILED:
+		whole.hasFailed = true
+	case pb.OutputState_OUTPUT_STATE_SEALED:
+		whole.needsEveryPart = true
+	default:
+		delete(attempt.stage.wholes, output)
+		attempt.stage.isSealed[output] = true
+	}
+	return state
 }
 
-func (m *runModel) publishVersion(output string, version *modelVersion) pb.OutputState {
-	replaced := m.outputs[output]
-	if replaced != nil && replaced.isPublished && version.isSubsetOf(replaced) {
+func (m *runModel) publishVersion(output string, version *modelVersion, hasEmptyPart bool) pb.OutputState {
+	replaced := cmp.Or(m.outputs[output], newModelVersion())
+	hasDrop := !hasAllKeys(version.files, replaced.files) || !hasAllKeys(version.directories, replaced.directories)
+	coversParts := !hasEmptyPart || len(replaced.filledParts) > 0 && hasAllKeys(version.filledParts, replaced.filledParts)
+	switch isDeclared := replaced.isPublished && !version.lacksDeclaration && coversParts; {
+	case replaced.isPublished && version.isSubsetOf(replaced):
 		return pb.OutputState_OUTPUT_STATE_SUBSET
-	} else if replaced != nil && len(replaced.receipts) > 0 {
+	case hasDrop && !isDeclared && hasEmptyPart:
+		return pb.OutputState_OUTPUT_STATE_SEALED
+	case hasDrop && !isDeclared && replaced.isPublished:
+		return pb.OutputState_OUTPUT_STATE_FAILED
+	case len(replaced.receipts) > 0 || hasDrop && !isDeclared && len(replaced.files) > 0:
 		m.kept[output] = append(m.kept[output], replaced.files)
 	}
 	m.outputs[output], version.isPublished, version.changeTime = version, true, m.time

@@ -179,11 +179,14 @@ func (c *runChecker) sendClientRequest(client *modelClient, output, name string)
 }
 
 func (c *runChecker) sealOutput(client *modelClient, output string) {
-	seal := &pb.Seal{NeedsEveryPart: c.random.IntN(10) == 0}
+	seal := &pb.Seal{NeedsEveryPart: c.random.IntN(10) == 0, Declaration: bySignal}
+	if c.model.time%4 == 0 {
+		seal.Declaration = undeclared
+	}
 	if own := client.getPart(output); own != nil {
 		seal.EntryCount, seal.ByteCount = int64(own.countEntries()), int64(len(own.files))*catalogtest.ExtentLength
 	}
-	expected, code := c.model.sealOutput(client, output, seal.GetNeedsEveryPart())
+	expected, code := c.model.sealOutput(client, output, seal.GetNeedsEveryPart(), seal.GetDeclaration() == undeclared)
 	c.record("  seal %v, expecting %v", seal, expected)
 	result, err := c.publishers[client].trySeal("/run/"+output, seal)
 	c.requireCode(code, err)

@@ -20,6 +20,7 @@ const (
 	sealed    = pb.OutputState_OUTPUT_STATE_SEALED
 	runOpen   = pb.RunState_RUN_STATE_OPEN
 	runClosed = pb.RunState_RUN_STATE_CLOSED
+	bySignal  = pb.WholeDeclaration_WHOLE_DECLARATION_SIGNAL
 )
 
 // stageManyFiles stages /run/plt with empty files in directories of 1,000.
@@ -31,7 +32,7 @@ func (p publisher) stageManyFiles(fileCount int) *pb.Seal {
 	for batch := range slices.Chunk(updates, 2000) {
 		p.SaveFiles(p.ctx, p.token, batch...)
 	}
-	return &pb.Seal{EntryCount: int64(1 + fileCount + (fileCount+999)/1000)}
+	return &pb.Seal{EntryCount: int64(1 + fileCount + (fileCount+999)/1000), Declaration: bySignal}
 }
 
 func (p publisher) newSealCommand(output string, seal *pb.Seal) *pb.Command {
@@ -44,8 +45,11 @@ func TestPublishingTouchesTheSameRowsAtAnySize(t *testing.T) {
 	t.Parallel()
 	countRows := func(fileCount int) (rowCounts []int) {
 		p := startSession(t).startWatch("disk", "job", 0, 0)
-		for range 2 { // the second version replaces the first
+		for _, declaration := range []pb.WholeDeclaration{bySignal, bySignal, byNext, undeclared} { // each version replaces the last
 			seal := p.stageManyFiles(fileCount)
+			if seal.Declaration = declaration; declaration == undeclared {
+				seal.CoveredLinkRevision = uint64(p.getEntry("/run/plt").LinkRevision)
+			}
 			rowCount, err := p.Store.CountCommandRows(p.newSealCommand("/run/plt", seal))
 			require.NoError(t, err)
 			require.Equal(t, published, p.saveFile(&pb.FileUpdate{Path: []byte("/run/plt"), Seal: seal}).GetSeal().GetState())
@@ -170,9 +174,10 @@ func TestAtomicUploadLeavesNothingUnlessItPublishes(t *testing.T) {
 	}
 	interrupted := s.startPublisher("/data/set", "third", nil)
 	seal := interrupted.stage("/data/set", "a=1")
+	seal.Declaration = pb.WholeDeclaration_WHOLE_DECLARATION_ATOMIC
 	interrupted.closeUpload(true)
 	s.startPublisher("/data/set", "third", nil).requireSeal(published, "/data/set", seal)
-	require.Equal(t, []string{"set/a=1"}, s.listTexts("/data"), "only a watch refuses a subset")
+	require.Equal(t, []string{"set/a=1"}, s.listTexts("/data"), "only an atomic upload publishes a subset")
 	require.NoError(t, s.restore("/data/set", "/data/old"))
 	require.Equal(t, "/data/old", s.getEntry("/data/old/b").GetOutputPath())
 }
@@ -385,7 +390,7 @@ func TestPrivateSubdirectoryOutlastsAVersionThatLacksIt(t *testing.T) {
 		p.stage("/out")
 		p.mustSaveFile(newDirectoryUpdate(p.getStagedPath("/out")+"/private", 0o755))
 		p.mustSaveFile(newTextUpdate(p.getStagedPath("/out")+"/private/a", "1"))
-		p.requireSeal(published, "/out", &pb.Seal{EntryCount: 3, ByteCount: catalogtest.ExtentLength})
+		p.requireSeal(published, "/out", &pb.Seal{EntryCount: 3, ByteCount: catalogtest.ExtentLength, Declaration: bySignal})
 	}
 	publishWithSubdirectory()
 	require.NoError(t, s.changeAccess(&pb.ChangeAccessRequest{Path: []byte("/out/private"), ModeChanges: newModeAssignment(0o700)}))

@@ -64,7 +64,7 @@ func (p publisher) getStagedPath(output string) string {
 	return exnode.FormatStagedPath(output, string(p.opened.GetStagingName()))
 }
 
-// stage saves a directory output with the files "NAME=TEXT", and returns the seal of a part that has only those.
+// stage saves a directory output with the files "NAME=TEXT", and returns the seal of a part that has only those, on its signal.
 func (p publisher) stage(output string, files ...string) *pb.Seal {
 	p.t.Helper()
 	p.mustSaveFile(newDirectoryUpdate(p.getStagedPath(output), 0o755))
@@ -72,7 +72,7 @@ func (p publisher) stage(output string, files ...string) *pb.Seal {
 		name, text, _ := strings.Cut(file, "=")
 		p.mustSaveFile(newTextUpdate(path.Join(p.getStagedPath(output), name), text))
 	}
-	return &pb.Seal{EntryCount: int64(1 + len(files)), ByteCount: int64(len(files)) * catalogtest.ExtentLength}
+	return &pb.Seal{EntryCount: int64(1 + len(files)), ByteCount: int64(len(files)) * catalogtest.ExtentLength, Declaration: bySignal}
 }
 
 func getResultError(result *pb.FileResult) error {
@@ -134,7 +134,7 @@ func (p publisher) listStagedOutputs() (outputs []*pb.StagedOutput) {
 	upload, err := view.RequireUpload(p.token, "alice")
 	require.NoError(p.t, err)
 	for cursor := []byte(nil); ; {
-		page, err := view.ListStagedOutputs(upload, cursor)
+		page, err := view.ListStagedOutputs(upload, &pb.ListStagedOutputsRequest{Cursor: cursor})
 		require.NoError(p.t, err)
 		if outputs, cursor = append(outputs, page.GetOutputs()...), page.GetNextCursor(); len(cursor) == 0 {
 			return outputs

@@ -84,7 +84,10 @@ func TestRestoreOfAnOverwrittenTreeReportsAPurgedPart(t *testing.T) {
 	s := startSession(t)
 	s.saveFileWithMode("/run/whole/file", 0o644)
 	s.saveFileWithMode("/run/purged/file", 0o644)
-	s.startPublisher("/run", "disk", nil).publish("/run", "file=1")
+	p := s.startPublisher("/run", "disk", nil)
+	seal := p.stage("/run", "whole/file=1", "purged/file=1")
+	seal.EntryCount += 2
+	p.requireSeal(published, "/run", seal)
 	require.NoError(t, s.emptyTrash("/run/purged/file"))
 	for _, path := range []string{"/run/whole", "/run"} {
 		request := &pb.RestoreTrashRequest{Path: []byte(path), Destination: []byte("/restored-" + path[len("/run"):] + "tree")}

@@ -35,7 +35,7 @@ func (s *Service) ListStagedOutputs(ctx context.Context, request *pb.ListStagedO
 	if err != nil {
 		return nil, err
 	}
-	response, err := view.ListStagedOutputs(upload, request.GetCursor())
+	response, err := view.ListStagedOutputs(upload, request)
 	if err == nil {
 		response.Run, err = view.GetRunStatus(upload)
 	}

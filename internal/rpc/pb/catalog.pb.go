@@ -3648,6 +3648,7 @@ type TombstoneRecord struct {
 	OwnLinkRevision uint64                 `protobuf:"varint,5,opt,name=own_link_revision,json=ownLinkRevision,proto3" json:"own_link_revision,omitempty"` // from format 4 on: when the directory had got its name in its parent
 	ChargedUser     string                 `protobuf:"bytes,170,opt,name=charged_user,json=chargedUser,proto3" json:"charged_user,omitempty"`              // of a reservation that a move has made; empty for the directory's owner
 	PartFailure     *PartFailure           `protobuf:"bytes,400,opt,name=part_failure,json=partFailure,proto3" json:"part_failure,omitempty"`
+	PartProgress    *PartProgress          `protobuf:"bytes,600,opt,name=part_progress,json=partProgress,proto3" json:"part_progress,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3727,6 +3728,13 @@ func (x *TombstoneRecord) GetChargedUser() string {
 func (x *TombstoneRecord) GetPartFailure() *PartFailure {
 	if x != nil {
 		return x.PartFailure
+	}
+	return nil
+}
+
+func (x *TombstoneRecord) GetPartProgress() *PartProgress {
+	if x != nil {
+		return x.PartProgress
 	}
 	return nil
 }
@@ -5386,7 +5394,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x12records_provenance\x18\xac\x01 \x01(\bR\x11recordsProvenance\"W\n" +
 	"\bFileMark\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12.\n" +
-	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xb7\x02\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xf7\x02\n" +
 	"\x0fTombstoneRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.depotfs.v1.EntryRecordR\x05entry\x12+\n" +
@@ -5395,7 +5403,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"queueOwner\x12*\n" +
 	"\x11own_link_revision\x18\x05 \x01(\x04R\x0fownLinkRevision\x12\"\n" +
 	"\fcharged_user\x18\xaa\x01 \x01(\tR\vchargedUser\x12;\n" +
-	"\fpart_failure\x18\x90\x03 \x01(\v2\x17.depotfs.v1.PartFailureR\vpartFailure\"m\n" +
+	"\fpart_failure\x18\x90\x03 \x01(\v2\x17.depotfs.v1.PartFailureR\vpartFailure\x12>\n" +
+	"\rpart_progress\x18\xd8\x04 \x01(\v2\x18.depotfs.v1.PartProgressR\fpartProgress\"m\n" +
 	"\bAncestor\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
@@ -5593,15 +5602,16 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Attributes)(nil),                        // 112: depotfs.v1.Attributes
 	(*OutputRecord)(nil),                      // 113: depotfs.v1.OutputRecord
 	(*PartFailure)(nil),                       // 114: depotfs.v1.PartFailure
-	(*Policy)(nil),                            // 115: depotfs.v1.Policy
-	(*Checksums)(nil),                         // 116: depotfs.v1.Checksums
-	(*Piece)(nil),                             // 117: depotfs.v1.Piece
-	(*RulePin)(nil),                           // 118: depotfs.v1.RulePin
-	(UploadKind)(0),                           // 119: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                    // 120: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                         // 121: depotfs.v1.UploadRun
-	(*Shard)(nil),                             // 122: depotfs.v1.Shard
-	(*TreeRestore)(nil),                       // 123: depotfs.v1.TreeRestore
+	(*PartProgress)(nil),                      // 115: depotfs.v1.PartProgress
+	(*Policy)(nil),                            // 116: depotfs.v1.Policy
+	(*Checksums)(nil),                         // 117: depotfs.v1.Checksums
+	(*Piece)(nil),                             // 118: depotfs.v1.Piece
+	(*RulePin)(nil),                           // 119: depotfs.v1.RulePin
+	(UploadKind)(0),                           // 120: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                    // 121: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                         // 122: depotfs.v1.UploadRun
+	(*Shard)(nil),                             // 123: depotfs.v1.Shard
+	(*TreeRestore)(nil),                       // 124: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -5716,26 +5726,27 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	25,  // 109: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
 	30,  // 110: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
 	114, // 111: depotfs.v1.TombstoneRecord.part_failure:type_name -> depotfs.v1.PartFailure
-	115, // 112: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	116, // 113: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23,  // 114: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	117, // 115: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
-	118, // 116: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
-	105, // 117: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	115, // 118: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	119, // 119: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	120, // 120: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 121: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	121, // 122: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	122, // 123: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
-	123, // 124: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	105, // 125: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
-	120, // 126: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
-	127, // [127:127] is the sub-list for method output_type
-	127, // [127:127] is the sub-list for method input_type
-	127, // [127:127] is the sub-list for extension type_name
-	127, // [127:127] is the sub-list for extension extendee
-	0,   // [0:127] is the sub-list for field type_name
+	115, // 112: depotfs.v1.TombstoneRecord.part_progress:type_name -> depotfs.v1.PartProgress
+	116, // 113: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	117, // 114: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 115: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	118, // 116: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
+	119, // 117: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
+	105, // 118: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	116, // 119: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	120, // 120: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	121, // 121: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 122: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	122, // 123: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	123, // 124: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
+	124, // 125: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	105, // 126: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
+	121, // 127: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
+	128, // [128:128] is the sub-list for method output_type
+	128, // [128:128] is the sub-list for method input_type
+	128, // [128:128] is the sub-list for extension type_name
+	128, // [128:128] is the sub-list for extension extendee
+	0,   // [0:128] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }

@@ -78,6 +78,61 @@ func (RunState) EnumDescriptor() ([]byte, []int) {
 	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{0}
 }
 
+// WholeDeclaration is what allows a version to lack entries of its predecessor. Each value allows more than the one before it.
+type WholeDeclaration int32
+
+const (
+	WholeDeclaration_WHOLE_DECLARATION_UNSPECIFIED WholeDeclaration = 0 // none
+	// A later output or the job's success has completed files of this attempt. That says nothing once the attempt has removed the
+	// predecessor's source, because the job may have added to it.
+	WholeDeclaration_WHOLE_DECLARATION_NEXT   WholeDeclaration = 1
+	WholeDeclaration_WHOLE_DECLARATION_SIGNAL WholeDeclaration = 2 // a rename or marker has completed files of this attempt
+	WholeDeclaration_WHOLE_DECLARATION_ATOMIC WholeDeclaration = 3 // the user's; even a mere subset is a new version
+)
+
+// Enum value maps for WholeDeclaration.
+var (
+	WholeDeclaration_name = map[int32]string{
+		0: "WHOLE_DECLARATION_UNSPECIFIED",
+		1: "WHOLE_DECLARATION_NEXT",
+		2: "WHOLE_DECLARATION_SIGNAL",
+		3: "WHOLE_DECLARATION_ATOMIC",
+	}
+	WholeDeclaration_value = map[string]int32{
+		"WHOLE_DECLARATION_UNSPECIFIED": 0,
+		"WHOLE_DECLARATION_NEXT":        1,
+		"WHOLE_DECLARATION_SIGNAL":      2,
+		"WHOLE_DECLARATION_ATOMIC":      3,
+	}
+)
+
+func (x WholeDeclaration) Enum() *WholeDeclaration {
+	p := new(WholeDeclaration)
+	*p = x
+	return p
+}
+
+func (x WholeDeclaration) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WholeDeclaration) Descriptor() protoreflect.EnumDescriptor {
+	return file_depotfs_v1_outputs_proto_enumTypes[1].Descriptor()
+}
+
+func (WholeDeclaration) Type() protoreflect.EnumType {
+	return &file_depotfs_v1_outputs_proto_enumTypes[1]
+}
+
+func (x WholeDeclaration) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WholeDeclaration.Descriptor instead.
+func (WholeDeclaration) EnumDescriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{1}
+}
+
 type OutputState int32
 
 const (
@@ -126,11 +181,11 @@ func (x OutputState) String() string {
 }
 
 func (OutputState) Descriptor() protoreflect.EnumDescriptor {
-	return file_depotfs_v1_outputs_proto_enumTypes[1].Descriptor()
+	return file_depotfs_v1_outputs_proto_enumTypes[2].Descriptor()
 }
 
 func (OutputState) Type() protoreflect.EnumType {
-	return &file_depotfs_v1_outputs_proto_enumTypes[1]
+	return &file_depotfs_v1_outputs_proto_enumTypes[2]
 }
 
 func (x OutputState) Number() protoreflect.EnumNumber {
@@ -139,7 +194,7 @@ func (x OutputState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutputState.Descriptor instead.
 func (OutputState) EnumDescriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{1}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{2}
 }
 
 type ShardState int32
@@ -178,11 +233,11 @@ func (x ShardState) String() string {
 }
 
 func (ShardState) Descriptor() protoreflect.EnumDescriptor {
-	return file_depotfs_v1_outputs_proto_enumTypes[2].Descriptor()
+	return file_depotfs_v1_outputs_proto_enumTypes[3].Descriptor()
 }
 
 func (ShardState) Type() protoreflect.EnumType {
-	return &file_depotfs_v1_outputs_proto_enumTypes[2]
+	return &file_depotfs_v1_outputs_proto_enumTypes[3]
 }
 
 func (x ShardState) Number() protoreflect.EnumNumber {
@@ -191,7 +246,7 @@ func (x ShardState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardState.Descriptor instead.
 func (ShardState) EnumDescriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{3}
 }
 
 // RunRequest makes a tree upload open the caller's run at its root, and create that root.
@@ -296,7 +351,8 @@ type RunStatus struct {
 	HasSucceeded               bool                   `protobuf:"varint,3,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`                        // the upload's part has, so it may only request receipts and repeat seals
 	UnfinishedPartCount        uint32                 `protobuf:"varint,4,opt,name=unfinished_part_count,json=unfinishedPartCount,proto3" json:"unfinished_part_count,omitempty"`
 	AttemptRevision            uint64                 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"`                                         // at which the attempt began
-	PreviousStartTimeUnixNanos int64                  `protobuf:"fixed64,6,opt,name=previous_start_time_unix_nanos,json=previousStartTimeUnixNanos,proto3" json:"previous_start_time_unix_nanos,omitempty"` // of the attempt before this one; zero if there was none since the run was opened
+	PreviousStartTimeUnixNanos int64                  `protobuf:"fixed64,6,opt,name=previous_start_time_unix_nanos,json=previousStartTimeUnixNanos,proto3" json:"previous_start_time_unix_nanos,omitempty"` // of the attempt before this one, even of a closed run; zero if there was none
+	RepartitionTimeUnixNanos   int64                  `protobuf:"fixed64,600,opt,name=repartition_time_unix_nanos,json=repartitionTimeUnixNanos,proto3" json:"repartition_time_unix_nanos,omitempty"`       // as in AttemptRecord
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -373,6 +429,13 @@ func (x *RunStatus) GetPreviousStartTimeUnixNanos() int64 {
 	return 0
 }
 
+func (x *RunStatus) GetRepartitionTimeUnixNanos() int64 {
+	if x != nil {
+		return x.RepartitionTimeUnixNanos
+	}
+	return 0
+}
+
 // Seal states that the upload's part of an output is complete. It is idempotent.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -385,11 +448,15 @@ type Seal struct {
 	// The previous attempt has written the part, and may have had others on disks that are gone. So every part must be such a one.
 	NeedsEveryPart bool `protobuf:"varint,5,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"`
 	// If set, the seal is aborted if the staged output has changed after this revision, as by another shard.
-	IfVersion uint64 `protobuf:"varint,260,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	// Of an output that has parts. The seal also seals it as empty for each failed part that has passed it.
-	Position      *SeriesPosition `protobuf:"bytes,400,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IfVersion   uint64           `protobuf:"varint,260,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	Position    *SeriesPosition  `protobuf:"bytes,400,opt,name=position,proto3" json:"position,omitempty"` // of an output that has parts
+	Declaration WholeDeclaration `protobuf:"varint,600,opt,name=declaration,proto3,enum=depotfs.v1.WholeDeclaration" json:"declaration,omitempty"`
+	// If set, the output has an entry for each entry of the published output with this link_revision. It spares the catalog a walk.
+	CoveredLinkRevision     uint64 `protobuf:"varint,601,opt,name=covered_link_revision,json=coveredLinkRevision,proto3" json:"covered_link_revision,omitempty"`
+	HasOlderFiles           bool   `protobuf:"varint,602,opt,name=has_older_files,json=hasOlderFiles,proto3" json:"has_older_files,omitempty"`                                    // than the attempt, so no other part may be empty
+	FirstWriteTimeUnixNanos int64  `protobuf:"fixed64,603,opt,name=first_write_time_unix_nanos,json=firstWriteTimeUnixNanos,proto3" json:"first_write_time_unix_nanos,omitempty"` // of the part's oldest file, by the client's clock
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -471,13 +538,44 @@ func (x *Seal) GetPosition() *SeriesPosition {
 	return nil
 }
 
-// SeriesPosition orders the matches of one flag in one directory. The catalog only compares these bytes.
+func (x *Seal) GetDeclaration() WholeDeclaration {
+	if x != nil {
+		return x.Declaration
+	}
+	return WholeDeclaration_WHOLE_DECLARATION_UNSPECIFIED
+}
+
+func (x *Seal) GetCoveredLinkRevision() uint64 {
+	if x != nil {
+		return x.CoveredLinkRevision
+	}
+	return 0
+}
+
+func (x *Seal) GetHasOlderFiles() bool {
+	if x != nil {
+		return x.HasOlderFiles
+	}
+	return false
+}
+
+func (x *Seal) GetFirstWriteTimeUnixNanos() int64 {
+	if x != nil {
+		return x.FirstWriteTimeUnixNanos
+	}
+	return 0
+}
+
+// SeriesPosition relates an output to others. The catalog only compares these bytes.
 type SeriesPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SeriesId      []byte                 `protobuf:"bytes,1,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
-	SortKey       []byte                 `protobuf:"bytes,2,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SeriesId       []byte                 `protobuf:"bytes,1,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"` // of the matches of one flag in one directory
+	SortKey        []byte                 `protobuf:"bytes,2,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`    // up to format 5
+	FlagId         []byte                 `protobuf:"bytes,600,opt,name=flag_id,json=flagId,proto3" json:"flag_id,omitempty"`
+	GroupId        []byte                 `protobuf:"bytes,601,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`                       // empty without a counter
+	CompletesGroup bool                   `protobuf:"varint,602,opt,name=completes_group,json=completesGroup,proto3" json:"completes_group,omitempty"` // the part will write no other member of the group, and has sealed each other directory in it
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SeriesPosition) Reset() {
@@ -524,17 +622,178 @@ func (x *SeriesPosition) GetSortKey() []byte {
 	return nil
 }
 
+func (x *SeriesPosition) GetFlagId() []byte {
+	if x != nil {
+		return x.FlagId
+	}
+	return nil
+}
+
+func (x *SeriesPosition) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *SeriesPosition) GetCompletesGroup() bool {
+	if x != nil {
+		return x.CompletesGroup
+	}
+	return false
+}
+
+// PartHistory names the directory outputs that a part may have had, although it has not sealed them.
+type PartHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the last gap in its scans, by the client's clock. It covers each output that was first written before then.
+	GapEndTimeUnixNanos int64    `protobuf:"fixed64,1,opt,name=gap_end_time_unix_nanos,json=gapEndTimeUnixNanos,proto3" json:"gap_end_time_unix_nanos,omitempty"`
+	UnsealedPaths       [][]byte `protobuf:"bytes,2,rep,name=unsealed_paths,json=unsealedPaths,proto3" json:"unsealed_paths,omitempty"` // of those that it has seen, at which they would be published
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PartHistory) Reset() {
+	*x = PartHistory{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartHistory) ProtoMessage() {}
+
+func (x *PartHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartHistory.ProtoReflect.Descriptor instead.
+func (*PartHistory) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PartHistory) GetGapEndTimeUnixNanos() int64 {
+	if x != nil {
+		return x.GapEndTimeUnixNanos
+	}
+	return 0
+}
+
+func (x *PartHistory) GetUnsealedPaths() [][]byte {
+	if x != nil {
+		return x.UnsealedPaths
+	}
+	return nil
+}
+
+// PartProgress is a tombstone's record of what the parts of a run have done; see outputs/emptyparts.go.
+type PartProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []byte                 `protobuf:"bytes,1,opt,name=parts,proto3" json:"parts,omitempty"`                                      // a bit set of those that have sealed files of a flag or group
+	CompleteParts []byte                 `protobuf:"bytes,2,opt,name=complete_parts,json=completeParts,proto3" json:"complete_parts,omitempty"` // a bit set of those that have sent completes_group
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`                               // at which an output was first staged
+	// Of a part's last sealed output in a series: the sequence of the tombstone of its first staging, and its group.
+	StagingOrder  uint64       `protobuf:"varint,4,opt,name=staging_order,json=stagingOrder,proto3" json:"staging_order,omitempty"`
+	GroupId       []byte       `protobuf:"bytes,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	History       *PartHistory `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"` // of a part that has succeeded or failed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartProgress) Reset() {
+	*x = PartProgress{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartProgress) ProtoMessage() {}
+
+func (x *PartProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartProgress.ProtoReflect.Descriptor instead.
+func (*PartProgress) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PartProgress) GetParts() []byte {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *PartProgress) GetCompleteParts() []byte {
+	if x != nil {
+		return x.CompleteParts
+	}
+	return nil
+}
+
+func (x *PartProgress) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *PartProgress) GetStagingOrder() uint64 {
+	if x != nil {
+		return x.StagingOrder
+	}
+	return 0
+}
+
+func (x *PartProgress) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *PartProgress) GetHistory() *PartHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // PartFailure states that a part's job has failed, and that the part has staged what the job has left.
 type PartFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	PassedRanges  []*PartFailure_Range   `protobuf:"bytes,1,rep,name=passed_ranges,json=passedRanges,proto3" json:"passed_ranges,omitempty"`
+	PassedRanges  []*PartFailure_Range   `protobuf:"bytes,1,rep,name=passed_ranges,json=passedRanges,proto3" json:"passed_ranges,omitempty"` // up to format 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartFailure) Reset() {
 	*x = PartFailure{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[4]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +805,7 @@ func (x *PartFailure) String() string {
 func (*PartFailure) ProtoMessage() {}
 
 func (x *PartFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[4]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +818,7 @@ func (x *PartFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartFailure.ProtoReflect.Descriptor instead.
 func (*PartFailure) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartFailure) GetPassedRanges() []*PartFailure_Range {
@@ -584,7 +843,7 @@ type SealResult struct {
 
 func (x *SealResult) Reset() {
 	*x = SealResult{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[5]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +855,7 @@ func (x *SealResult) String() string {
 func (*SealResult) ProtoMessage() {}
 
 func (x *SealResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[5]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +868,7 @@ func (x *SealResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResult.ProtoReflect.Descriptor instead.
 func (*SealResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealResult) GetState() OutputState {
@@ -662,13 +921,14 @@ type StagedOutput struct {
 	SealedPath        []byte                 `protobuf:"bytes,4,opt,name=sealed_path,json=sealedPath,proto3" json:"sealed_path,omitempty"`                         // where the sealed parts are merged; empty if none is sealed
 	UnsealedPartCount uint32                 `protobuf:"varint,5,opt,name=unsealed_part_count,json=unsealedPartCount,proto3" json:"unsealed_part_count,omitempty"` // of those that have not succeeded
 	Failure           string                 `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	NeedsEmptySeal    bool                   `protobuf:"varint,600,opt,name=needs_empty_seal,json=needsEmptySeal,proto3" json:"needs_empty_seal,omitempty"` // the upload's part has passed it and never had it, or has sealed it and may now publish it
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StagedOutput) Reset() {
 	*x = StagedOutput{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[6]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +940,7 @@ func (x *StagedOutput) String() string {
 func (*StagedOutput) ProtoMessage() {}
 
 func (x *StagedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[6]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +953,7 @@ func (x *StagedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedOutput.ProtoReflect.Descriptor instead.
 func (*StagedOutput) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StagedOutput) GetPath() []byte {
@@ -738,6 +998,13 @@ func (x *StagedOutput) GetFailure() string {
 	return ""
 }
 
+func (x *StagedOutput) GetNeedsEmptySeal() bool {
+	if x != nil {
+		return x.NeedsEmptySeal
+	}
+	return false
+}
+
 // RunClosure describes what the closing of a run has left. Each list has only its first elements.
 type RunClosure struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -751,7 +1018,7 @@ type RunClosure struct {
 
 func (x *RunClosure) Reset() {
 	*x = RunClosure{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[7]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1030,7 @@ func (x *RunClosure) String() string {
 func (*RunClosure) ProtoMessage() {}
 
 func (x *RunClosure) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[7]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1043,7 @@ func (x *RunClosure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunClosure.ProtoReflect.Descriptor instead.
 func (*RunClosure) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RunClosure) GetIncompletePaths() [][]byte {
@@ -819,7 +1086,7 @@ type RunRecord struct {
 
 func (x *RunRecord) Reset() {
 	*x = RunRecord{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[8]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +1098,7 @@ func (x *RunRecord) String() string {
 func (*RunRecord) ProtoMessage() {}
 
 func (x *RunRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[8]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +1111,7 @@ func (x *RunRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRecord.ProtoReflect.Descriptor instead.
 func (*RunRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunRecord) GetId() uint64 {
@@ -879,13 +1146,15 @@ type AttemptRecord struct {
 	IsContested        bool                   `protobuf:"varint,7,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
 	IsPartial          bool                   `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	FailedParts        []byte                 `protobuf:"bytes,400,opt,name=failed_parts,json=failedParts,proto3" json:"failed_parts,omitempty"` // a bit set of those that have sent a PartFailure, and have opened no upload since
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The start of the last attempt with another number of parts than the one before it, or zero. Older files may be a part of any whole.
+	RepartitionTimeUnixNanos int64 `protobuf:"fixed64,600,opt,name=repartition_time_unix_nanos,json=repartitionTimeUnixNanos,proto3" json:"repartition_time_unix_nanos,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *AttemptRecord) Reset() {
 	*x = AttemptRecord{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[9]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1166,7 @@ func (x *AttemptRecord) String() string {
 func (*AttemptRecord) ProtoMessage() {}
 
 func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[9]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1179,7 @@ func (x *AttemptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptRecord.ProtoReflect.Descriptor instead.
 func (*AttemptRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AttemptRecord) GetId() []byte {
@@ -976,6 +1245,13 @@ func (x *AttemptRecord) GetFailedParts() []byte {
 	return nil
 }
 
+func (x *AttemptRecord) GetRepartitionTimeUnixNanos() int64 {
+	if x != nil {
+		return x.RepartitionTimeUnixNanos
+	}
+	return 0
+}
+
 // UploadRun links an upload to its run.
 type UploadRun struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -991,7 +1267,7 @@ type UploadRun struct {
 
 func (x *UploadRun) Reset() {
 	*x = UploadRun{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1279,7 @@ func (x *UploadRun) String() string {
 func (*UploadRun) ProtoMessage() {}
 
 func (x *UploadRun) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1292,7 @@ func (x *UploadRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRun.ProtoReflect.Descriptor instead.
 func (*UploadRun) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadRun) GetRunId() uint64 {
@@ -1077,13 +1353,21 @@ type OutputRecord struct {
 	HasOrdinaryPart  bool   `protobuf:"varint,11,opt,name=has_ordinary_part,json=hasOrdinaryPart,proto3" json:"has_ordinary_part,omitempty"` // a sealed one is empty, or has no needs_every_part
 	StagingScope     []byte `protobuf:"bytes,8,opt,name=staging_scope,json=stagingScope,proto3" json:"staging_scope,omitempty"`              // of a staging directory: the run or upload under which it is indexed
 	StagingName      []byte `protobuf:"bytes,12,opt,name=staging_name,json=stagingName,proto3" json:"staging_name,omitempty"`                // and its name there, which it loses in the trash
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// These are of the parts that are not empty: their bit set, the least declaration and first write time, and the first position.
+	// A published output keeps only filled_parts.
+	FilledParts             []byte           `protobuf:"bytes,600,opt,name=filled_parts,json=filledParts,proto3" json:"filled_parts,omitempty"`
+	Declaration             WholeDeclaration `protobuf:"varint,601,opt,name=declaration,proto3,enum=depotfs.v1.WholeDeclaration" json:"declaration,omitempty"`
+	FirstWriteTimeUnixNanos int64            `protobuf:"fixed64,602,opt,name=first_write_time_unix_nanos,json=firstWriteTimeUnixNanos,proto3" json:"first_write_time_unix_nanos,omitempty"`
+	Position                *SeriesPosition  `protobuf:"bytes,603,opt,name=position,proto3" json:"position,omitempty"`
+	HasOlderFiles           bool             `protobuf:"varint,604,opt,name=has_older_files,json=hasOlderFiles,proto3" json:"has_older_files,omitempty"` // as in any Seal so far
+	DropSearch              *DropSearch      `protobuf:"bytes,605,opt,name=drop_search,json=dropSearch,proto3" json:"drop_search,omitempty"`             // valid as long as next_compared_key
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *OutputRecord) Reset() {
 	*x = OutputRecord{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1379,7 @@ func (x *OutputRecord) String() string {
 func (*OutputRecord) ProtoMessage() {}
 
 func (x *OutputRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1392,7 @@ func (x *OutputRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRecord.ProtoReflect.Descriptor instead.
 func (*OutputRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OutputRecord) GetIsPublished() bool {
@@ -1195,6 +1479,117 @@ func (x *OutputRecord) GetStagingName() []byte {
 	return nil
 }
 
+func (x *OutputRecord) GetFilledParts() []byte {
+	if x != nil {
+		return x.FilledParts
+	}
+	return nil
+}
+
+func (x *OutputRecord) GetDeclaration() WholeDeclaration {
+	if x != nil {
+		return x.Declaration
+	}
+	return WholeDeclaration_WHOLE_DECLARATION_UNSPECIFIED
+}
+
+func (x *OutputRecord) GetFirstWriteTimeUnixNanos() int64 {
+	if x != nil {
+		return x.FirstWriteTimeUnixNanos
+	}
+	return 0
+}
+
+func (x *OutputRecord) GetPosition() *SeriesPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *OutputRecord) GetHasOlderFiles() bool {
+	if x != nil {
+		return x.HasOlderFiles
+	}
+	return false
+}
+
+func (x *OutputRecord) GetDropSearch() *DropSearch {
+	if x != nil {
+		return x.DropSearch
+	}
+	return nil
+}
+
+// DropSearch is the state of the search for an entry of a replaced tree that its successor lacks.
+type DropSearch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NextKey       []byte                 `protobuf:"bytes,1,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"` // a relative sort key
+	IsDone        bool                   `protobuf:"varint,2,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
+	DroppedPath   []byte                 `protobuf:"bytes,3,opt,name=dropped_path,json=droppedPath,proto3" json:"dropped_path,omitempty"` // the first one found
+	OutputPath    []byte                 `protobuf:"bytes,4,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`    // of a published output in that tree
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropSearch) Reset() {
+	*x = DropSearch{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropSearch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropSearch) ProtoMessage() {}
+
+func (x *DropSearch) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropSearch.ProtoReflect.Descriptor instead.
+func (*DropSearch) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DropSearch) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *DropSearch) GetIsDone() bool {
+	if x != nil {
+		return x.IsDone
+	}
+	return false
+}
+
+func (x *DropSearch) GetDroppedPath() []byte {
+	if x != nil {
+		return x.DroppedPath
+	}
+	return nil
+}
+
+func (x *DropSearch) GetOutputPath() []byte {
+	if x != nil {
+		return x.OutputPath
+	}
+	return nil
+}
+
 // Shard makes an upload one of several that read the same source, and that each send a share of it. The shards of one
 // transfer have the same owner, root, kind, selection and count, and the same attempt if they have a run. They write one
 // staging directory. The upload of a shard that has saved its share stays interrupted until the last one ends them all.
@@ -1214,7 +1609,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1621,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1634,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Shard) GetIndex() uint32 {
@@ -1289,7 +1684,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1696,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1709,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Piece) GetSourceVersion() []byte {
@@ -1349,7 +1744,7 @@ type JoinResult struct {
 
 func (x *JoinResult) Reset() {
 	*x = JoinResult{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1756,7 @@ func (x *JoinResult) String() string {
 func (*JoinResult) ProtoMessage() {}
 
 func (x *JoinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1769,7 @@ func (x *JoinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResult.ProtoReflect.Descriptor instead.
 func (*JoinResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinResult) GetIsJoined() bool {
@@ -1410,7 +1805,7 @@ type ShardEnd struct {
 
 func (x *ShardEnd) Reset() {
 	*x = ShardEnd{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[15]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1817,7 @@ func (x *ShardEnd) String() string {
 func (*ShardEnd) ProtoMessage() {}
 
 func (x *ShardEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[15]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1830,7 @@ func (x *ShardEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEnd.ProtoReflect.Descriptor instead.
 func (*ShardEnd) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardEnd) GetComparedRevision() uint64 {
@@ -1463,7 +1858,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[16]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1870,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[16]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1883,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardStatus) GetState() ShardState {
@@ -1524,7 +1919,7 @@ type PartFailure_Range struct {
 
 func (x *PartFailure_Range) Reset() {
 	*x = PartFailure_Range{}
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[17]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1931,7 @@ func (x *PartFailure_Range) String() string {
 func (*PartFailure_Range) ProtoMessage() {}
 
 func (x *PartFailure_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_outputs_proto_msgTypes[17]
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1944,7 @@ func (x *PartFailure_Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartFailure_Range.ProtoReflect.Descriptor instead.
 func (*PartFailure_Range) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{4, 0}
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *PartFailure_Range) GetSeriesId() []byte {
@@ -1590,14 +1985,15 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12\x19\n" +
 	"\bis_watch\x18\x06 \x01(\bR\aisWatch\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\a \x01(\bR\tisPartial\"\xb2\x02\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\"\xf2\x02\n" +
 	"\tRunStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.depotfs.v1.RunStateR\x05state\x121\n" +
 	"\x15start_time_unix_nanos\x18\x02 \x01(\x10R\x12startTimeUnixNanos\x12#\n" +
 	"\rhas_succeeded\x18\x03 \x01(\bR\fhasSucceeded\x122\n" +
 	"\x15unfinished_part_count\x18\x04 \x01(\rR\x13unfinishedPartCount\x12)\n" +
 	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12B\n" +
-	"\x1eprevious_start_time_unix_nanos\x18\x06 \x01(\x10R\x1apreviousStartTimeUnixNanos\"\x9c\x02\n" +
+	"\x1eprevious_start_time_unix_nanos\x18\x06 \x01(\x10R\x1apreviousStartTimeUnixNanos\x12>\n" +
+	"\x1brepartition_time_unix_nanos\x18\xd8\x04 \x01(\x10R\x18repartitionTimeUnixNanos\"\xfa\x03\n" +
 	"\x04Seal\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x03R\n" +
 	"entryCount\x12\x1d\n" +
@@ -1608,10 +2004,27 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\x10needs_every_part\x18\x05 \x01(\bR\x0eneedsEveryPart\x12\x1e\n" +
 	"\n" +
 	"if_version\x18\x84\x02 \x01(\x04R\tifVersion\x127\n" +
-	"\bposition\x18\x90\x03 \x01(\v2\x1a.depotfs.v1.SeriesPositionR\bposition\"H\n" +
+	"\bposition\x18\x90\x03 \x01(\v2\x1a.depotfs.v1.SeriesPositionR\bposition\x12?\n" +
+	"\vdeclaration\x18\xd8\x04 \x01(\x0e2\x1c.depotfs.v1.WholeDeclarationR\vdeclaration\x123\n" +
+	"\x15covered_link_revision\x18\xd9\x04 \x01(\x04R\x13coveredLinkRevision\x12'\n" +
+	"\x0fhas_older_files\x18\xda\x04 \x01(\bR\rhasOlderFiles\x12=\n" +
+	"\x1bfirst_write_time_unix_nanos\x18\xdb\x04 \x01(\x10R\x17firstWriteTimeUnixNanos\"\xa8\x01\n" +
 	"\x0eSeriesPosition\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\fR\bseriesId\x12\x19\n" +
-	"\bsort_key\x18\x02 \x01(\fR\asortKey\"\xad\x01\n" +
+	"\bsort_key\x18\x02 \x01(\fR\asortKey\x12\x18\n" +
+	"\aflag_id\x18\xd8\x04 \x01(\fR\x06flagId\x12\x1a\n" +
+	"\bgroup_id\x18\xd9\x04 \x01(\fR\agroupId\x12(\n" +
+	"\x0fcompletes_group\x18\xda\x04 \x01(\bR\x0ecompletesGroup\"j\n" +
+	"\vPartHistory\x124\n" +
+	"\x17gap_end_time_unix_nanos\x18\x01 \x01(\x10R\x13gapEndTimeUnixNanos\x12%\n" +
+	"\x0eunsealed_paths\x18\x02 \x03(\fR\runsealedPaths\"\xda\x01\n" +
+	"\fPartProgress\x12\x14\n" +
+	"\x05parts\x18\x01 \x01(\fR\x05parts\x12%\n" +
+	"\x0ecomplete_parts\x18\x02 \x01(\fR\rcompleteParts\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12#\n" +
+	"\rstaging_order\x18\x04 \x01(\x04R\fstagingOrder\x12\x19\n" +
+	"\bgroup_id\x18\x05 \x01(\fR\agroupId\x121\n" +
+	"\ahistory\x18\x06 \x01(\v2\x17.depotfs.v1.PartHistoryR\ahistory\"\xad\x01\n" +
 	"\vPartFailure\x12B\n" +
 	"\rpassed_ranges\x18\x01 \x03(\v2\x1d.depotfs.v1.PartFailure.RangeR\fpassedRanges\x1aZ\n" +
 	"\x05Range\x12\x1b\n" +
@@ -1625,7 +2038,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\tkept_path\x18\x03 \x01(\fR\bkeptPath\x12#\n" +
 	"\rcompared_path\x18\x04 \x01(\fR\fcomparedPath\x12.\n" +
 	"\x13compared_content_id\x18\x05 \x01(\x04R\x11comparedContentId\x121\n" +
-	"\trun_state\x18\x06 \x01(\x0e2\x14.depotfs.v1.RunStateR\brunState\"\xe0\x01\n" +
+	"\trun_state\x18\x06 \x01(\x0e2\x14.depotfs.v1.RunStateR\brunState\"\x8b\x02\n" +
 	"\fStagedOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.depotfs.v1.OutputStateR\x05state\x12\"\n" +
@@ -1633,7 +2046,8 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\vsealed_path\x18\x04 \x01(\fR\n" +
 	"sealedPath\x12.\n" +
 	"\x13unsealed_part_count\x18\x05 \x01(\rR\x11unsealedPartCount\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"\xac\x01\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12)\n" +
+	"\x10needs_empty_seal\x18\xd8\x04 \x01(\bR\x0eneedsEmptySeal\"\xac\x01\n" +
 	"\n" +
 	"RunClosure\x12)\n" +
 	"\x10incomplete_paths\x18\x01 \x03(\fR\x0fincompletePaths\x12)\n" +
@@ -1643,7 +2057,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\tRunRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\ais_open\x18\x02 \x01(\bR\x06isOpen\x125\n" +
-	"\battempts\x18\x03 \x03(\v2\x19.depotfs.v1.AttemptRecordR\battempts\"\xc5\x02\n" +
+	"\battempts\x18\x03 \x03(\v2\x19.depotfs.v1.AttemptRecordR\battempts\"\x85\x03\n" +
 	"\rAttemptRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -1655,7 +2069,8 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\fis_contested\x18\a \x01(\bR\visContested\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\b \x01(\bR\tisPartial\x12\"\n" +
-	"\ffailed_parts\x18\x90\x03 \x01(\fR\vfailedParts\"\xc4\x01\n" +
+	"\ffailed_parts\x18\x90\x03 \x01(\fR\vfailedParts\x12>\n" +
+	"\x1brepartition_time_unix_nanos\x18\xd8\x04 \x01(\x10R\x18repartitionTimeUnixNanos\"\xc4\x01\n" +
 	"\tUploadRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12)\n" +
 	"\x10attempt_revision\x18\x02 \x01(\x04R\x0fattemptRevision\x12\x12\n" +
@@ -1663,7 +2078,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x04 \x01(\rR\tpartCount\x12'\n" +
 	"\x0fstaging_version\x18\x05 \x01(\x04R\x0estagingVersion\x12\x19\n" +
-	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xe0\x03\n" +
+	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xa0\x06\n" +
 	"\fOutputRecord\x12!\n" +
 	"\fis_published\x18\x01 \x01(\bR\visPublished\x12-\n" +
 	"\x12published_revision\x18\x02 \x01(\x04R\x11publishedRevision\x12!\n" +
@@ -1677,7 +2092,21 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	" \x01(\bR\x0eneedsEveryPart\x12*\n" +
 	"\x11has_ordinary_part\x18\v \x01(\bR\x0fhasOrdinaryPart\x12#\n" +
 	"\rstaging_scope\x18\b \x01(\fR\fstagingScope\x12!\n" +
-	"\fstaging_name\x18\f \x01(\fR\vstagingName\"\xa2\x01\n" +
+	"\fstaging_name\x18\f \x01(\fR\vstagingName\x12\"\n" +
+	"\ffilled_parts\x18\xd8\x04 \x01(\fR\vfilledParts\x12?\n" +
+	"\vdeclaration\x18\xd9\x04 \x01(\x0e2\x1c.depotfs.v1.WholeDeclarationR\vdeclaration\x12=\n" +
+	"\x1bfirst_write_time_unix_nanos\x18\xda\x04 \x01(\x10R\x17firstWriteTimeUnixNanos\x127\n" +
+	"\bposition\x18\xdb\x04 \x01(\v2\x1a.depotfs.v1.SeriesPositionR\bposition\x12'\n" +
+	"\x0fhas_older_files\x18\xdc\x04 \x01(\bR\rhasOlderFiles\x128\n" +
+	"\vdrop_search\x18\xdd\x04 \x01(\v2\x16.depotfs.v1.DropSearchR\n" +
+	"dropSearch\"\x84\x01\n" +
+	"\n" +
+	"DropSearch\x12\x19\n" +
+	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x17\n" +
+	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12!\n" +
+	"\fdropped_path\x18\x03 \x01(\fR\vdroppedPath\x12\x1f\n" +
+	"\voutput_path\x18\x04 \x01(\fR\n" +
+	"outputPath\"\xa2\x01\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12'\n" +
@@ -1706,7 +2135,12 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\x0eRUN_STATE_OPEN\x10\x01\x12\x15\n" +
 	"\x11RUN_STATE_WAITING\x10\x02\x12\x17\n" +
 	"\x13RUN_STATE_CONTESTED\x10\x03\x12\x14\n" +
-	"\x10RUN_STATE_CLOSED\x10\x04*\xdf\x01\n" +
+	"\x10RUN_STATE_CLOSED\x10\x04*\x8d\x01\n" +
+	"\x10WholeDeclaration\x12!\n" +
+	"\x1dWHOLE_DECLARATION_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16WHOLE_DECLARATION_NEXT\x10\x01\x12\x1c\n" +
+	"\x18WHOLE_DECLARATION_SIGNAL\x10\x02\x12\x1c\n" +
+	"\x18WHOLE_DECLARATION_ATOMIC\x10\x03*\xdf\x01\n" +
 	"\vOutputState\x12\x1c\n" +
 	"\x18OUTPUT_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13OUTPUT_STATE_STAGED\x10\x01\x12\x18\n" +
@@ -1735,45 +2169,54 @@ func file_depotfs_v1_outputs_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_outputs_proto_rawDescData
 }
 
-var file_depotfs_v1_outputs_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_depotfs_v1_outputs_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_depotfs_v1_outputs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_depotfs_v1_outputs_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_depotfs_v1_outputs_proto_goTypes = []any{
 	(RunState)(0),             // 0: depotfs.v1.RunState
-	(OutputState)(0),          // 1: depotfs.v1.OutputState
-	(ShardState)(0),           // 2: depotfs.v1.ShardState
-	(*RunRequest)(nil),        // 3: depotfs.v1.RunRequest
-	(*RunStatus)(nil),         // 4: depotfs.v1.RunStatus
-	(*Seal)(nil),              // 5: depotfs.v1.Seal
-	(*SeriesPosition)(nil),    // 6: depotfs.v1.SeriesPosition
-	(*PartFailure)(nil),       // 7: depotfs.v1.PartFailure
-	(*SealResult)(nil),        // 8: depotfs.v1.SealResult
-	(*StagedOutput)(nil),      // 9: depotfs.v1.StagedOutput
-	(*RunClosure)(nil),        // 10: depotfs.v1.RunClosure
-	(*RunRecord)(nil),         // 11: depotfs.v1.RunRecord
-	(*AttemptRecord)(nil),     // 12: depotfs.v1.AttemptRecord
-	(*UploadRun)(nil),         // 13: depotfs.v1.UploadRun
-	(*OutputRecord)(nil),      // 14: depotfs.v1.OutputRecord
-	(*Shard)(nil),             // 15: depotfs.v1.Shard
-	(*Piece)(nil),             // 16: depotfs.v1.Piece
-	(*JoinResult)(nil),        // 17: depotfs.v1.JoinResult
-	(*ShardEnd)(nil),          // 18: depotfs.v1.ShardEnd
-	(*ShardStatus)(nil),       // 19: depotfs.v1.ShardStatus
-	(*PartFailure_Range)(nil), // 20: depotfs.v1.PartFailure.Range
+	(WholeDeclaration)(0),     // 1: depotfs.v1.WholeDeclaration
+	(OutputState)(0),          // 2: depotfs.v1.OutputState
+	(ShardState)(0),           // 3: depotfs.v1.ShardState
+	(*RunRequest)(nil),        // 4: depotfs.v1.RunRequest
+	(*RunStatus)(nil),         // 5: depotfs.v1.RunStatus
+	(*Seal)(nil),              // 6: depotfs.v1.Seal
+	(*SeriesPosition)(nil),    // 7: depotfs.v1.SeriesPosition
+	(*PartHistory)(nil),       // 8: depotfs.v1.PartHistory
+	(*PartProgress)(nil),      // 9: depotfs.v1.PartProgress
+	(*PartFailure)(nil),       // 10: depotfs.v1.PartFailure
+	(*SealResult)(nil),        // 11: depotfs.v1.SealResult
+	(*StagedOutput)(nil),      // 12: depotfs.v1.StagedOutput
+	(*RunClosure)(nil),        // 13: depotfs.v1.RunClosure
+	(*RunRecord)(nil),         // 14: depotfs.v1.RunRecord
+	(*AttemptRecord)(nil),     // 15: depotfs.v1.AttemptRecord
+	(*UploadRun)(nil),         // 16: depotfs.v1.UploadRun
+	(*OutputRecord)(nil),      // 17: depotfs.v1.OutputRecord
+	(*DropSearch)(nil),        // 18: depotfs.v1.DropSearch
+	(*Shard)(nil),             // 19: depotfs.v1.Shard
+	(*Piece)(nil),             // 20: depotfs.v1.Piece
+	(*JoinResult)(nil),        // 21: depotfs.v1.JoinResult
+	(*ShardEnd)(nil),          // 22: depotfs.v1.ShardEnd
+	(*ShardStatus)(nil),       // 23: depotfs.v1.ShardStatus
+	(*PartFailure_Range)(nil), // 24: depotfs.v1.PartFailure.Range
 }
 var file_depotfs_v1_outputs_proto_depIdxs = []int32{
 	0,  // 0: depotfs.v1.RunStatus.state:type_name -> depotfs.v1.RunState
-	6,  // 1: depotfs.v1.Seal.position:type_name -> depotfs.v1.SeriesPosition
-	20, // 2: depotfs.v1.PartFailure.passed_ranges:type_name -> depotfs.v1.PartFailure.Range
-	1,  // 3: depotfs.v1.SealResult.state:type_name -> depotfs.v1.OutputState
-	0,  // 4: depotfs.v1.SealResult.run_state:type_name -> depotfs.v1.RunState
-	1,  // 5: depotfs.v1.StagedOutput.state:type_name -> depotfs.v1.OutputState
-	12, // 6: depotfs.v1.RunRecord.attempts:type_name -> depotfs.v1.AttemptRecord
-	2,  // 7: depotfs.v1.ShardStatus.state:type_name -> depotfs.v1.ShardState
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 1: depotfs.v1.Seal.position:type_name -> depotfs.v1.SeriesPosition
+	1,  // 2: depotfs.v1.Seal.declaration:type_name -> depotfs.v1.WholeDeclaration
+	8,  // 3: depotfs.v1.PartProgress.history:type_name -> depotfs.v1.PartHistory
+	24, // 4: depotfs.v1.PartFailure.passed_ranges:type_name -> depotfs.v1.PartFailure.Range
+	2,  // 5: depotfs.v1.SealResult.state:type_name -> depotfs.v1.OutputState
+	0,  // 6: depotfs.v1.SealResult.run_state:type_name -> depotfs.v1.RunState
+	2,  // 7: depotfs.v1.StagedOutput.state:type_name -> depotfs.v1.OutputState
+	15, // 8: depotfs.v1.RunRecord.attempts:type_name -> depotfs.v1.AttemptRecord
+	1,  // 9: depotfs.v1.OutputRecord.declaration:type_name -> depotfs.v1.WholeDeclaration
+	7,  // 10: depotfs.v1.OutputRecord.position:type_name -> depotfs.v1.SeriesPosition
+	18, // 11: depotfs.v1.OutputRecord.drop_search:type_name -> depotfs.v1.DropSearch
+	3,  // 12: depotfs.v1.ShardStatus.state:type_name -> depotfs.v1.ShardState
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_outputs_proto_init() }
@@ -1786,8 +2229,8 @@ func file_depotfs_v1_outputs_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_outputs_proto_rawDesc), len(file_depotfs_v1_outputs_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   18,
+			NumEnums:      4,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

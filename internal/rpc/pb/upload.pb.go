@@ -1757,6 +1757,7 @@ type FinishRunRequest struct {
 	Token         *UploadToken           `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	ShardEnd      *ShardEnd              `protobuf:"bytes,260,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"`          // if set, the request acts on a run only once the shards have completed their transfer
 	PartFailure   *PartFailure           `protobuf:"bytes,400,opt,name=part_failure,json=partFailure,proto3" json:"part_failure,omitempty"` // if set, the request records only this, and no success
+	History       *PartHistory           `protobuf:"bytes,600,opt,name=history,proto3" json:"history,omitempty"`                            // of one of several parts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1815,6 +1816,13 @@ func (x *FinishRunRequest) GetShardEnd() *ShardEnd {
 func (x *FinishRunRequest) GetPartFailure() *PartFailure {
 	if x != nil {
 		return x.PartFailure
+	}
+	return nil
+}
+
+func (x *FinishRunRequest) GetHistory() *PartHistory {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -1891,6 +1899,7 @@ type ListStagedOutputsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	History       *PartHistory           `protobuf:"bytes,600,opt,name=history,proto3" json:"history,omitempty"` // of one of several parts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1935,6 +1944,13 @@ func (x *ListStagedOutputsRequest) GetToken() *UploadToken {
 func (x *ListStagedOutputsRequest) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ListStagedOutputsRequest) GetHistory() *PartHistory {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -2705,21 +2721,23 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x120\n" +
 	"\x14orphan_depot_numbers\x18\x04 \x03(\rR\x12orphanDepotNumbers\"\x15\n" +
-	"\x13CloseUploadResponse\"\xd1\x01\n" +
+	"\x13CloseUploadResponse\"\x85\x02\n" +
 	"\x10FinishRunRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12-\n" +
 	"\x05token\x18\x02 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x122\n" +
 	"\tshard_end\x18\x84\x02 \x01(\v2\x14.depotfs.v1.ShardEndR\bshardEnd\x12;\n" +
-	"\fpart_failure\x18\x90\x03 \x01(\v2\x17.depotfs.v1.PartFailureR\vpartFailure\"\xb9\x01\n" +
+	"\fpart_failure\x18\x90\x03 \x01(\v2\x17.depotfs.v1.PartFailureR\vpartFailure\x122\n" +
+	"\ahistory\x18\xd8\x04 \x01(\v2\x17.depotfs.v1.PartHistoryR\ahistory\"\xb9\x01\n" +
 	"\x11FinishRunResponse\x12'\n" +
 	"\x03run\x18\x01 \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x120\n" +
 	"\aclosure\x18\x03 \x01(\v2\x16.depotfs.v1.RunClosureR\aclosure\x12.\n" +
-	"\x05shard\x18\x84\x02 \x01(\v2\x17.depotfs.v1.ShardStatusR\x05shard\"a\n" +
+	"\x05shard\x18\x84\x02 \x01(\v2\x17.depotfs.v1.ShardStatusR\x05shard\"\x95\x01\n" +
 	"\x18ListStagedOutputsRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x99\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x122\n" +
+	"\ahistory\x18\xd8\x04 \x01(\v2\x17.depotfs.v1.PartHistoryR\ahistory\"\x99\x01\n" +
 	"\x19ListStagedOutputsResponse\x122\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x18.depotfs.v1.StagedOutputR\aoutputs\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
@@ -2865,10 +2883,11 @@ var file_depotfs_v1_upload_proto_goTypes = []any{
 	(*JoinResult)(nil),                // 47: depotfs.v1.JoinResult
 	(*ShardEnd)(nil),                  // 48: depotfs.v1.ShardEnd
 	(*PartFailure)(nil),               // 49: depotfs.v1.PartFailure
-	(*RunClosure)(nil),                // 50: depotfs.v1.RunClosure
-	(*ShardStatus)(nil),               // 51: depotfs.v1.ShardStatus
-	(*StagedOutput)(nil),              // 52: depotfs.v1.StagedOutput
-	(UploadState)(0),                  // 53: depotfs.v1.UploadState
+	(*PartHistory)(nil),               // 50: depotfs.v1.PartHistory
+	(*RunClosure)(nil),                // 51: depotfs.v1.RunClosure
+	(*ShardStatus)(nil),               // 52: depotfs.v1.ShardStatus
+	(*StagedOutput)(nil),              // 53: depotfs.v1.StagedOutput
+	(UploadState)(0),                  // 54: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	32, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
@@ -2911,44 +2930,46 @@ var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	3,  // 37: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
 	48, // 38: depotfs.v1.FinishRunRequest.shard_end:type_name -> depotfs.v1.ShardEnd
 	49, // 39: depotfs.v1.FinishRunRequest.part_failure:type_name -> depotfs.v1.PartFailure
-	37, // 40: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
-	50, // 41: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
-	51, // 42: depotfs.v1.FinishRunResponse.shard:type_name -> depotfs.v1.ShardStatus
-	3,  // 43: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
-	52, // 44: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
-	37, // 45: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
-	26, // 46: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	53, // 47: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	7,  // 48: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
-	33, // 49: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
-	34, // 50: depotfs.v1.UploadInfo.shard:type_name -> depotfs.v1.Shard
-	26, // 51: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	50, // 52: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
-	31, // 53: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	15, // 54: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	4,  // 55: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	6,  // 56: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	9,  // 57: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	18, // 58: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	20, // 59: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
-	22, // 60: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
-	24, // 61: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	27, // 62: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	29, // 63: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	5,  // 64: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	8,  // 65: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	16, // 66: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	19, // 67: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	21, // 68: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
-	23, // 69: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
-	25, // 70: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	28, // 71: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	30, // 72: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	64, // [64:73] is the sub-list for method output_type
-	55, // [55:64] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	50, // 40: depotfs.v1.FinishRunRequest.history:type_name -> depotfs.v1.PartHistory
+	37, // 41: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
+	51, // 42: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
+	52, // 43: depotfs.v1.FinishRunResponse.shard:type_name -> depotfs.v1.ShardStatus
+	3,  // 44: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
+	50, // 45: depotfs.v1.ListStagedOutputsRequest.history:type_name -> depotfs.v1.PartHistory
+	53, // 46: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
+	37, // 47: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
+	26, // 48: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	54, // 49: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	7,  // 50: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
+	33, // 51: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
+	34, // 52: depotfs.v1.UploadInfo.shard:type_name -> depotfs.v1.Shard
+	26, // 53: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	51, // 54: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
+	31, // 55: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	15, // 56: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 57: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 58: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	9,  // 59: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	18, // 60: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	20, // 61: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
+	22, // 62: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
+	24, // 63: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	27, // 64: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	29, // 65: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 66: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	8,  // 67: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	16, // 68: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	19, // 69: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	21, // 70: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
+	23, // 71: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
+	25, // 72: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	28, // 73: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	30, // 74: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	66, // [66:75] is the sub-list for method output_type
+	57, // [57:66] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }

@@ -6,8 +6,8 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// MaxPartFailureBytes bounds the encoded size of a [pb.PartFailure].
-const MaxPartFailureBytes = 64 << 10
+// MaxPartHistoryBytes bounds the encoded size of a [pb.PartHistory] or [pb.PartFailure].
+const MaxPartHistoryBytes = 64 << 10
 
 // IsInRange reports whether passed contains position. It is false if either is nil.
 func IsInRange(position *pb.SeriesPosition, passed *pb.PartFailure_Range) bool {

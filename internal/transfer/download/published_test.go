@@ -98,7 +98,7 @@ func (f *scriptFixture) storeFile(remotePath, content string) *pb.FileUpdate {
 }
 
 func (f *scriptFixture) sealOutput(output string) {
-	seal := &pb.Seal{EntryCount: int64(len(f.stagedFiles[output]))}
+	seal := &pb.Seal{EntryCount: int64(len(f.stagedFiles[output])), Declaration: pb.WholeDeclaration_WHOLE_DECLARATION_SIGNAL}
 	for _, size := range f.stagedFiles[output] {
 		seal.ByteCount += int64(size)
 	}

@@ -35,6 +35,7 @@ type savedEntry struct {
 	isPermanent bool
 	isUnchecked bool // its replicas were not re-read
 	isOnlyCopy  bool // a source of it has been removed
+	isRemainder bool // that source is this very file, so its removal was interrupted
 }
 
 // savedPrefix is a saved file with which its source begins. The new version takes over its first length bytes.
@@ -85,6 +86,7 @@ func (o Options) newMatch(source exnode.Attributes, remote *exnode.File) compari
 		needsCommit: !hasSameAttributes || !isPermanent || remote.Type == exnode.TypeFile && o.IfVersion != nil,
 		isPermanent: isPermanent,
 		isOnlyCopy:  fingerprint.IsMarkedForRemoval(remote.SourceFingerprint),
+		isRemainder: c.hasOnlyCopy && hasSameAttributes,
 	}
 	return c
 }

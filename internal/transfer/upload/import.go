@@ -280,6 +280,9 @@ func (u *treeImport) sealOutput(output []*importedEntry) {
 	for _, e := range output {
 		part.ByteCount += e.size
 	}
+	if output[0].isOutput {
+		part.Declaration = pb.WholeDeclaration_WHOLE_DECLARATION_ATOMIC
+	}
 	if _, err := u.session.Seal(u.ctx, outputPath, part, nil); err != nil {
 		u.recordError(fmt.Errorf("publishing %s: %w", outputPath, err))
 	}

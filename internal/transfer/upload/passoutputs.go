@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -77,11 +76,20 @@ func (p *pipeline) collectOutput(found *foundOutputs, t task) bool {
 func (p *pipeline) findChangedOutputs(found *foundOutputs, end runEnd) ([]*candidate, error) {
 	for _, c := range found.ordered {
 		p.recordSurvey(c.output, c.entries)
+		p.readMarker(c.output)
 	}
 	for _, c := range found.ordered {
 		p.readSignal(c, end)
 	}
-	return p.findUnchanged(found.ordered)
+	changed, err := p.findUnchanged(found.ordered)
+	for _, c := range found.ordered {
+		if c.result == outputPublished && c.published.entryCount > c.sharedCount && !p.outputs.hasParts && !p.options.hasPatterns() {
+			remotePath := p.getPublishedPath(c.output)
+			p.sendNoticeOnce(remotePath, fmt.Sprintf("%s stays as it is, although its source lacks %d of its entries", remotePath,
+				c.published.entryCount-c.sharedCount))
+		}
+	}
+	return changed, err
 }
 
 // planOutputs is planTask for the entries of outputs.
@@ -98,7 +106,7 @@ func (p *pass) planOutputs() error {
 				p.recordUnchanged(t)
 			}
 		}
-		c.published, c.compared = c.compared[0].remote, nil
+		c.compared = nil
 	}
 	p.selectStaged(changed)
 	if err = p.compareOutputs(p.staged, p.getStagedPath, p.chooseReplicaCheck()); err == nil && p.share.IsDivided() {
@@ -127,12 +135,15 @@ func (p *pass) excludePublished() error {
 }
 
 // selectStaged sets p.staged. NAME and NAME.tmp are staged at one path, so the latter waits for the next pass.
+// The catalog takes the order of staging for that of writing.
 func (p *pass) selectStaged(changed []*candidate) {
-	slices.SortStableFunc(changed, func(a, b *candidate) int { return (len(a.source) - len(a.name)) - (len(b.source) - len(b.name)) })
+	slices.SortStableFunc(changed, func(a, b *candidate) int {
+		return cmp.Or((len(a.source)-len(a.name))-(len(b.source)-len(b.name)), compareGroups(a.group, b.group))
+	})
 	isStaged := map[string]bool{}
 	for _, c := range changed {
 		reportSkipped := func(reason string) { p.sendNotice(fmt.Sprintf("skipped %s: %s", c.entries[0].Path, reason)) }
-		switch err := p.checkSelection(c); {
+		switch err := p.predictRefusal(c); {
 		case p.hasSucceeded() && (!c.isComplete || c.isInherited): // the pass before the success has staged it
 		case p.hasSucceeded() && !c.sealedWrite.IsZero() && c.sealedWrite.Equal(c.newestWrite):
 			p.sendNotice(fmt.Sprintf("kept %s: this part is complete, but the run has closed without publishing it; "+
@@ -153,20 +164,21 @@ func (p *pass) selectStaged(changed []*candidate) {
 	}
 }
 
-// checkSelection fails if the patterns of a plain Put leave out a part of the published output that c would replace.
-func (p *pass) checkSelection(c *candidate) error {
-	if c.published.entryCount == 0 || p.watch != nil || p.options.Atomic || p.options.PartCount > 1 || !p.options.hasPatterns() {
+// predictRefusal spares a plain Put the staging of an output that the catalog would refuse to publish.
+func (p *pipeline) predictRefusal(c *candidate) error {
+	remotePath := p.getPublishedPath(c.output)
+	if p.options.Atomic && c.published.outputPath == "" {
+		outputPath, err := p.findPublishedEntry(c, func(remote listing.Entry) bool { return remote.OutputPath != "" })
+		if outputPath == "" || err != nil {
+			return err
+		}
+		return connect.NewError(connect.CodeAborted, fmt.Errorf("%s holds published outputs, such as %s, so it is a run and no earlier version; "+
+			"to save into it, end the destination with a slash", remotePath, outputPath))
+	} else if p.options.Atomic || p.watch != nil || p.outputs.hasParts || c.published.outputPath == "" || c.sharedCount >= c.published.entryCount {
 		return nil
 	}
-	for remote, err := range p.reader.List(p.ctx, p.getPublishedPath(c.output), listing.Options{Brief: true, Recursive: true}) {
-		if err != nil {
-			return err
-		} else if remote.Type != exnode.TypeDirectory && p.tree.IsExcluded(p.getRelativePath(remote.Path)) {
-			return connect.NewError(connect.CodeAborted, fmt.Errorf("%s is an output, which is replaced as a whole, but the patterns leave out %s; "+
-				"select all of it, or use --atomic", p.getPublishedPath(c.output), remote.Path))
-		}
-	}
-	return nil
+	return connect.NewError(connect.CodeAborted, fmt.Errorf("%s is a published output, and stays, because its changed source lacks or leaves out %d of its entries; "+
+		"if the source is whole, save it with put --atomic", remotePath, c.published.entryCount-c.sharedCount))
 }
 
 // publishOutputs follows the commits. It surveys each staged output again, and seals those that are complete.
@@ -176,6 +188,9 @@ func (p *pass) publishOutputs() error {
 	for _, c := range p.staged {
 		entries, err := p.surveyOutput(c.output)
 		if len(entries) > 0 {
+			if !slices.EqualFunc(entries, c.entries, func(a, b *localsource.Entry) bool { return a.RelativePath == b.RelativePath }) {
+				c.sharedCount = 0
+			}
 			c.entries, surveyed = entries, append(surveyed, c)
 			p.recordSurvey(c.output, entries)
 		} else if err == nil || localsource.IsAbsent(err) {
@@ -261,8 +276,14 @@ func (p *pipeline) reportPlan() (result Result, _ error) {
 		}
 	}
 	end, _ := p.readEnd()
-	if _, err := p.findChangedOutputs(&found, end); err != nil {
+	changed, err := p.findChangedOutputs(&found, end)
+	if err != nil {
 		return result, err
+	}
+	for _, c := range changed {
+		if err := p.predictRefusal(c); err != nil {
+			walkErrs, c.compared, c.isComplete = append(walkErrs, err), nil, false
+		}
 	}
 	removals := map[*output]removal{}
 	for _, r := range p.listRemovableOutputs(&found, !p.isPartial) {

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -38,9 +37,18 @@ type candidate struct {
 	// sealedPath is set if this part has sealed the output, which then waits there for the others.
 	sealedPath string
 	// isInherited means that this attempt has not changed the output, and that the caller has not declared the output complete.
-	isComplete, isFromAttempt, isInherited, needsEveryPart bool
-	// published is what a pass has found at its path.
-	published remoteStatus
+	isComplete, isFromAttempt, isInherited bool
+	// isAwaited means that another part has sealed a new version, which needs this one.
+	isAwaited bool
+	// mayBeHalfDeleted means that the last change before the watch began may have been a deletion.
+	mayBeHalfDeleted bool
+	// seal has what the signal says. sealOutput adds the rest.
+	seal *pb.Seal
+	// published is what findUnchanged has found at its path, and sharedCount the number of entries that both have.
+	published   remoteStatus
+	sharedCount int64
+	// isInPublished means that a published output has all of its content, so that it is no killed job's leftover.
+	isInPublished bool
 
 	// The stage sets these. unstaged has the files that kept it from sealing.
 	result   outputState
@@ -52,13 +60,18 @@ type candidate struct {
 	err        error
 }
 
-// surveyOutput walks o. The result is empty if o has vanished.
+// surveyOutput walks o, and reads its marker. The result is empty if o has vanished.
 func (p *pipeline) surveyOutput(o *output) ([]*localsource.Entry, error) {
+	p.readMarker(o)
+	markerWrite := o.markerWrite
 	entries, err := collectItems(p.tree.EntriesAt(o.source))
+	if p.readMarker(o); !o.markerWrite.Equal(markerWrite) { // the walk may have missed the last writes
+		o.markerWrite = time.Time{}
+	}
 	return slices.DeleteFunc(entries, func(entry *localsource.Entry) bool { return !entry.IsSavable() }), err
 }
 
-// recordSurvey takes all entries of o, and reads its marker after them.
+// recordSurvey takes all entries of o.
 func (p *pipeline) recordSurvey(o *output, entries []*localsource.Entry) {
 	p.outputs.recordSurvey(o, entries, func(entry *localsource.Entry) time.Time {
 		if p.watch != nil {
@@ -66,7 +79,6 @@ func (p *pipeline) recordSurvey(o *output, entries []*localsource.Entry) {
 		}
 		return entry.ChangeTime().Add(-p.clockOffset)
 	})
-	p.readMarker(o)
 }
 
 // readMarker returns nil unless o has one.
@@ -85,7 +97,31 @@ func (p *pipeline) readSignal(c *candidate, end runEnd) {
 	c.isComplete, c.sealedPath = p.outputs.isComplete(c.output, end), p.sealedPaths[c.name]
 	c.isInherited = end != runIsComplete && p.outputs.isInherited(c.output)
 	c.isFromAttempt = p.outputs.isFromAttempt(c.output)
-	c.needsEveryPart = c.isInherited && p.outputs.isLeftover(c.output)
+	c.isAwaited = p.awaitedNames[c.name] && end != runFailed
+	c.mayBeHalfDeleted = end != runIsComplete && (end != runSucceeded || !c.isFromAttempt) && c.newestChange.Before(p.outputs.watchStart) &&
+		slices.ContainsFunc(c.entries, func(entry *localsource.Entry) bool { return entry.IsDir() && entry.WriteTime().After(c.newestWrite) })
+	c.seal = &pb.Seal{
+		Declaration: p.getDeclaration(c.output), HasOlderFiles: end != runIsComplete && !c.isFromAttempt,
+		FirstWriteTimeUnixNanos: c.oldestWrite.Add(-p.clockOffset).UnixNano(),
+	}
+	if p.outputs.hasParts {
+		c.seal.Position = p.getPosition(c.output)
+		c.seal.NeedsEveryPart = c.isInherited && !c.isInPublished && (c.entries[0].IsDir() || !p.outputs.previousStart.IsZero())
+	}
+}
+
+// getDeclaration takes a complete output.
+func (p *pipeline) getDeclaration(o *output) pb.WholeDeclaration {
+	switch {
+	case p.options.Atomic:
+		return pb.WholeDeclaration_WHOLE_DECLARATION_ATOMIC
+	case p.watch == nil || o.rule.pattern == nil || !p.outputs.isFromAttempt(o):
+		return pb.WholeDeclaration_WHOLE_DECLARATION_UNSPECIFIED
+	case o.rule.signal != signalNext && p.outputs.isComplete(o, runGoesOn):
+		return pb.WholeDeclaration_WHOLE_DECLARATION_SIGNAL
+	default:
+		return pb.WholeDeclaration_WHOLE_DECLARATION_NEXT
+	}
 }
 
 // newTask returns the task that compares entry, of o, with the version of o at remotePath.
@@ -136,6 +172,9 @@ func (p *pipeline) findUnchanged(candidates []*candidate) (changed []*candidate,
 		return nil, err
 	}
 	for _, c := range candidates {
+		c.published = c.compared[0].remote
+		c.sharedCount = int64(len(selectItems(c.compared, func(t task) bool { return t.remote.entryCount != 0 })))
+		c.isInPublished = c.published.outputPath != "" && !slices.ContainsFunc(c.compared, lacksContent)
 		if c.result == outputUnsealed && p.isPublished(c) {
 			c.result = outputPublished
 		} else if c.result == outputUnsealed {
@@ -159,22 +198,59 @@ func (p *pipeline) discardRepetitions(candidates []*candidate) error {
 	return err
 }
 
-// isPublished reports whether the remote output has all that c has, so that c is no new version. An unfinished tree
-// becomes an output by a version with all of its entries, but is not replaced by what is left of its source.
+// isPublished reports whether c is not worth staging, because it would bring nothing new. The catalog decides about any other.
 func (p *pipeline) isPublished(c *candidate) bool {
-	remote := c.compared[0].remote
+	remote := c.published
 	isSubset := remote.entryCount != int64(len(c.entries))
 	switch {
-	case slices.ContainsFunc(c.compared, lacksContent) || remote.isUnfinished && (!isSubset || p.options.PartCount > 1):
+	case slices.ContainsFunc(c.compared, lacksContent):
 		return false
-	case p.options.PartCount > 1: // the other parts of a new version may differ
-		return c.isInherited || p.session == nil || uint64(remote.linkRevision) >= p.session.GetRunStatus().GetAttemptRevision()
-	case !isSubset || p.watch != nil || p.isPartial || p.options.hasPatterns() && !remote.isUnfinished:
-		return true
-	default: // fewer entries are a new version, unless they are what a removal of the sources has left
-		return p.options.RemoveSource &&
-			!slices.ContainsFunc(c.compared, func(t task) bool { return !t.IsDir() && (!t.hasOnlyCopy || !t.isUnchanged()) })
+	case p.outputs.hasParts: // the other parts of a new version may differ
+		isOfAttempt := p.session == nil || uint64(remote.linkRevision) >= p.session.GetRunStatus().GetAttemptRevision()
+		return !remote.isUnfinished && (remote.outputPath != "" || !remote.isDirectory) && !c.isAwaited && (c.isInherited || isOfAttempt)
+	case isSubset && p.options.Atomic:
+		return p.isRemainder(c)
+	default: // an unfinished tree becomes an output by a version with all of its entries
+		return isSubset || !remote.isUnfinished
 	}
+}
+
+// isRemainder reports whether c, whose files are all published, is what an interrupted removal has left.
+func (p *pipeline) isRemainder(c *candidate) bool {
+	files := selectItems(c.compared, func(t task) bool { return t.Mode().IsRegular() })
+	return (len(files) > 0 || p.options.RemoveSource) && !slices.ContainsFunc(files, func(t task) bool { return t.saved == nil || !t.saved.isRemainder })
+}
+
+// findPublishedEntry returns the path of the first entry below the path of c that matches, or the empty string.
+func (p *pipeline) findPublishedEntry(c *candidate, matches func(listing.Entry) bool) (string, error) {
+	if !c.published.isDirectory {
+		return "", nil
+	}
+	for remote, err := range p.reader.List(p.ctx, p.getPublishedPath(c.output), listing.Options{Brief: true, Recursive: true}) {
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			break
+		} else if err != nil || matches(remote) {
+			return remote.Path, err
+		}
+	}
+	return "", nil
+}
+
+// relateToPredecessor completes c.seal. A signal does not speak for the files that the patterns leave out.
+func (p *pipeline) relateToPredecessor(c *candidate) error {
+	if c.sharedCount == c.published.entryCount {
+		c.seal.CoveredLinkRevision = uint64(c.published.linkRevision)
+	}
+	if p.options.Atomic || !p.options.hasPatterns() {
+		return nil
+	}
+	excludedPath, err := p.findPublishedEntry(c, func(remote listing.Entry) bool {
+		return remote.Type != exnode.TypeDirectory && p.tree.IsExcluded(p.getRelativePath(remote.Path))
+	})
+	if excludedPath != "" {
+		c.seal.Declaration = pb.WholeDeclaration_WHOLE_DECLARATION_UNSPECIFIED
+	}
+	return err
 }
 
 // sealOutputs takes complete candidates. Its error is one of the session.
@@ -234,10 +310,8 @@ func (p *pipeline) prepareStaged(staged []task) (hasChanged bool, err error) {
 
 // sealOutput follows the comparison of c with its staged version.
 func (p *pipeline) sealOutput(c *candidate) error {
-	part := &pb.Seal{EntryCount: int64(len(c.compared)), NeedsEveryPart: c.needsEveryPart, IfVersion: uint64(c.stagedVersion)}
-	if p.options.PartCount > 1 {
-		part.Position = c.group.key.getPosition()
-	}
+	part := c.seal
+	part.EntryCount, part.ByteCount, part.IfVersion = int64(len(c.compared)), 0, uint64(c.stagedVersion)
 	for _, t := range c.compared {
 		switch part.ByteCount += t.Size(); {
 		case t.IsDir() || t.hasContent():
@@ -252,6 +326,10 @@ func (p *pipeline) sealOutput(c *candidate) error {
 	}
 	if len(c.unstaged) > 0 || c.awaitsShards || c.result == outputPublished {
 		return nil
+	} else if c.mayBeHalfDeleted && c.compared[0].remote.entryCount > part.GetEntryCount() {
+		return nil // an earlier watch has staged the entries that it has lost
+	} else if err := p.relateToPredecessor(c); err != nil {
+		return err
 	} else if !c.isPrepared {
 		hasChanged, err := p.prepareStaged(c.compared)
 		if c.isPrepared = hasChanged && p.isSharded(); err != nil || c.isPrepared {
@@ -260,12 +338,10 @@ func (p *pipeline) sealOutput(c *candidate) error {
 	}
 	result, err := p.session.Seal(p.ctx, p.getPublishedPath(c.output), part, p.isIdenticalToSource)
 	switch state := result.GetState(); {
-	case connect.CodeOf(err) == connect.CodeAborted && p.share.IsDivided(): // another shard has staged something since
+	case connect.CodeOf(err) == connect.CodeAborted && result == nil && p.share.IsDivided(): // another shard has staged something since
 		c.awaitsShards = true
 	case err != nil:
 		return err
-	case state == pb.OutputState_OUTPUT_STATE_FAILED:
-		return connect.NewError(connect.CodeAborted, errors.New(result.GetFailure()))
 	case state == pb.OutputState_OUTPUT_STATE_SEALED:
 		c.result = outputSealed
 	default:
@@ -280,7 +356,7 @@ func (p *pipeline) reportPublication(c *candidate, result *pb.SealResult, byteCo
 		p.reportAction(Action{Kind: ActionPublish, LocalPath: c.entries[0].Path, RemotePath: p.getPublishedPath(c.output), Size: byteCount})
 	}
 	if len(result.GetKeptPath()) > 0 {
-		p.sendNotice(fmt.Sprintf("the replaced version of %s has no source left, and stays as %s", p.getPublishedPath(c.output),
+		p.sendNotice(fmt.Sprintf("the replaced version of %s has files that may exist nowhere else, and stays as %s", p.getPublishedPath(c.output),
 			result.GetKeptPath()))
 	}
 }

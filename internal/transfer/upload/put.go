@@ -56,7 +56,9 @@ type put struct {
 
 	// These are for a source that is one of several parts. The keys of the first two are the names of outputs.
 	sealedPaths, failedOutputs map[string]string
-	lastSealed                 map[seriesKey]*outputGroup
+	// awaitedNames has the outputs that another part has sealed, and this one has not.
+	awaitedNames map[string]bool
+	history      partHistory
 }
 
 // pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
@@ -131,7 +133,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 func (p *pipeline) prepareNextSession(err error) {
 	p.isCatalogRebuilt = p.isCatalogRebuilt || errorkind.IsCatalogRebuilt(err)
 	if run := p.upload.Run; run != nil && errorkind.IsCatalogRebuilt(err) {
-		run.AttemptRevision = 0
+		run.AttemptRevision, p.history.gapEnd = 0, time.Now() // the catalog may have lost the seals of removed sources
 	} else if run != nil && p.session != nil {
 		run.AttemptRevision = p.session.GetRunStatus().GetAttemptRevision()
 	}
@@ -159,7 +161,8 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	}
 	state := &put{
 		marked: map[string]bool{}, isPartial: options.Partial, keepCount: defaultKeepLast,
-		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, lastSealed: map[seriesKey]*outputGroup{},
+		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, awaitedNames: map[string]bool{},
+		history: partHistory{unsealed: map[string]groupKey{}},
 	}
 	startTime, needsDirectory := time.Now(), options.Partial || options.PartCount > 0
 	openTree := localsource.OpenTree

@@ -13,6 +13,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
@@ -50,11 +51,14 @@ func (p *pipeline) updateAttempt() {
 	if p.watch == nil || status == nil {
 		return
 	}
-	p.outputs.attemptStart = convertTime(status.GetStartTimeUnixNanos())
+	p.outputs.attemptStart, p.outputs.watchStart = convertTime(status.GetStartTimeUnixNanos()), convertTime(p.upload.Run.GetStartTimeUnixNanos())
 	if p.isSharded() && p.options.Attempt == "" { // the catalog's start may be that of a shard of a killed job
-		p.outputs.attemptStart = convertTime(p.upload.Run.GetStartTimeUnixNanos())
+		p.outputs.attemptStart = p.outputs.watchStart
 	}
-	if p.outputs.hasParts && status.GetPreviousStartTimeUnixNanos() != 0 {
+	if status.GetRepartitionTimeUnixNanos() != 0 {
+		p.outputs.repartitionTime = convertTime(status.GetRepartitionTimeUnixNanos())
+	}
+	if status.GetPreviousStartTimeUnixNanos() != 0 {
 		p.outputs.previousStart = convertTime(status.GetPreviousStartTimeUnixNanos())
 	}
 }
@@ -62,16 +66,17 @@ func (p *pipeline) updateAttempt() {
 // hasSucceeded reports whether the catalog knows of the success of this part.
 func (p *pipeline) hasSucceeded() bool { return p.session.GetRunStatus().GetHasSucceeded() }
 
-// updateParts sets p.sealedPaths, and seals as empty each output that this part lacks and has passed.
+// updateParts sets p.sealedPaths and p.awaitedNames, and seals as empty each output that this part has passed and never had.
 func (p *pipeline) updateParts() error {
 	if p.options.PartCount < 2 {
 		return nil
 	}
-	staged, err := p.session.ListStagedOutputs(p.ctx)
+	staged, err := p.session.ListStagedOutputs(p.ctx, p.encodeHistory())
 	if err != nil {
 		return err
 	}
 	clear(p.sealedPaths)
+	clear(p.awaitedNames)
 	var emptyPaths []string
 	for _, listed := range staged {
 		name, state := p.getRelativePath(string(listed.GetPath())), listed.GetState()
@@ -80,14 +85,15 @@ func (p *pipeline) updateParts() error {
 		}
 		if state != pb.OutputState_OUTPUT_STATE_STAGED {
 			p.sealedPaths[name] = string(listed.GetSealedPath())
+		} else if len(listed.GetSealedPath()) > 0 {
+			p.awaitedNames[name] = true
 		}
-		if state == pb.OutputState_OUTPUT_STATE_SEALING || state == pb.OutputState_OUTPUT_STATE_STAGED && !listed.GetHasOwnEntry() &&
-			p.hasPassed(name) {
+		if state == pb.OutputState_OUTPUT_STATE_SEALING || listed.GetNeedsEmptySeal() && (!p.awaitedNames[name] || !p.hasSource(name)) {
 			emptyPaths = append(emptyPaths, string(listed.GetPath()))
 		}
 	}
 	return updateEach(emptyPaths, func(outputPath string) error {
-		_, err := p.session.Seal(p.ctx, outputPath, &pb.Seal{}, p.isIdenticalToSource)
+		err := p.session.SealEmpty(p.ctx, outputPath, p.isIdenticalToSource)
 		if connect.CodeOf(err) == connect.CodeNotFound || errors.Is(err, session.ErrContested) { // it may be discarded after the listing
 			return nil
 		}
@@ -95,10 +101,15 @@ func (p *pipeline) updateParts() error {
 	})
 }
 
+func (p *pipeline) hasSource(name string) bool {
+	_, err := p.lookupStagedSource(name, "")
+	return !localsource.IsAbsent(err)
+}
+
 // checkUncontested waits until an earlier attempt is known to be dead or live, and fails if the run has another live watch.
 func (p *pipeline) checkUncontested() error {
 	for len(p.upload.Run.GetAttemptId()) > 0 {
-		if _, err := p.session.ListStagedOutputs(p.ctx); err != nil { // it updates the status
+		if _, err := p.session.ListStagedOutputs(p.ctx, nil); err != nil { // it updates the status
 			return err
 		} else if state := p.session.GetRunStatus().GetState(); state == pb.RunState_RUN_STATE_CONTESTED {
 			return p.explainContest(session.ErrContested)
@@ -127,7 +138,7 @@ func (p *pipeline) finishRun() error {
 	} else if p.session.GetRunStatus() == nil {
 		return nil
 	}
-	closure, err := p.session.FinishRun(p.ctx)
+	closure, err := p.session.FinishRun(p.ctx, p.encodeHistory())
 	p.hasFinishedRun = err == nil
 	p.reportClosure(closure)
 	return p.explainContest(err)

@@ -1,15 +1,12 @@
 package upload
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"maps"
+	"math"
 	"path"
 	"regexp"
-	"slices"
-	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,83 +15,91 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
 
-// This file finds the outputs that a part has passed: it lacks them, and has sealed a later match of the same flag.
+// This file collects what the catalog needs to decide whether this part of an output is empty.
 
-const seriesIDLength = 16
+const (
+	positionIDLength = 16
+	// maxScanGap is the time between two scans in which no job is taken to both write and delete an output.
+	maxScanGap = 3 * time.Second
+)
 
 var numberPattern = regexp.MustCompile(`[0-9]+`)
 
-// getPosition returns the same on every part, or nil for a group without a rule. Two names without a
+// partHistory says which directory outputs this host may have had without sealing them. Its times are of this host's clock.
+type partHistory struct {
+	// previousScanStart is that of the last scan that has ended, and gapEnd when a directory was last found changed after a longer gap.
+	previousScanStart, gapEnd time.Time
+	// unsealed has those that were written in this attempt, and that have not been sealed since, by their names.
+	unsealed map[string]groupKey
+}
+
+func computePositionID(values ...any) []byte {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", values))
+	return sum[:positionIDLength]
+}
+
+// getPosition returns the same IDs on every part, or nil for a group without a rule. Two names without a
 // counter are in one series only if they differ in nothing but numbers.
-func (k groupKey) getPosition() *pb.SeriesPosition {
-	if k.rule == nil {
+func (p *pipeline) getPosition(o *output) *pb.SeriesPosition {
+	key := o.group.key
+	if key.rule == nil {
 		return nil
 	}
-	numbers, literals := []string{k.counter}, []string(nil)
-	if name := path.Base(k.name); k.counter == "" {
-		numbers, literals = numberPattern.FindAllString(name, -1), numberPattern.Split(name, -1)
+	position := &pb.SeriesPosition{FlagId: computePositionID(key.rule.signal, key.rule.glob)}
+	if key.counter == "" {
+		position.SeriesId = computePositionID(position.FlagId, key.directory, numberPattern.Split(path.Base(key.name), -1))
+		return position
 	}
-	seriesID := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", k.rule.signal, k.rule.glob, k.directory, literals))
-	position := &pb.SeriesPosition{SeriesId: seriesID[:seriesIDLength]}
-	for _, number := range numbers {
-		digits := strings.TrimLeft(number, "0")
-		position.SortKey = append(binary.BigEndian.AppendUint16(position.SortKey, uint16(len(digits))), digits...)
+	position.SeriesId = computePositionID(position.FlagId, key.directory)
+	position.GroupId, position.CompletesGroup = computePositionID(position.SeriesId, key.counter), key.rule.signal == signalNext && p.watch != nil
+	for name, other := range p.history.unsealed {
+		position.CompletesGroup = position.CompletesGroup && (other != key || name == o.name)
 	}
 	return position
 }
 
-// getPassedRange returns the positions that a part has passed once it has sealed a member of the group.
-func (k groupKey) getPassedRange() *pb.PartFailure_Range {
-	position := k.getPosition()
-	passed := &pb.PartFailure_Range{SeriesId: position.GetSeriesId(), EndKey: position.GetSortKey()}
-	if k.counter != "" && k.rule.signal == signalNext { // that signal completes a whole group
-		passed.EndKey = append(passed.EndKey, 0)
-	}
-	return passed
-}
-
-// recordSealed takes an output that is sealed or published as it is, in any order.
-func (p *pipeline) recordSealed(o *output) {
-	series := o.group.key.seriesKey
-	if last := p.lastSealed[series]; p.options.PartCount > 1 && series.rule != nil && p.outputs.isFromAttempt(o) &&
-		(last == nil || compareGroups(o.group, last) >= 0) {
-		p.lastSealed[series] = o.group
+// recordHistory takes an entry that a scan has found changed, and its output, which may be nil.
+func (w *watch) recordHistory(entry *localsource.Entry, o *output) {
+	switch {
+	case !w.outputs.hasParts:
+	case o != nil && entry.RelativePath != o.source && !entry.IsDir() && !entry.WriteTime().Before(w.outputs.attemptStart):
+		w.history.unsealed[o.name] = o.group.key
+	case o == nil && entry.IsDir() && !entry.ChangeTime().Before(w.outputs.attemptStart):
+		scanned := w.history.previousScanStart
+		if scanned.IsZero() {
+			scanned = w.outputs.attemptStart.Add(-w.clockOffset)
+		}
+		if time.Since(scanned) > maxScanGap {
+			w.history.gapEnd = time.Now()
+		}
 	}
 }
 
-// hasPassed takes the name of an output that another part has sealed.
-func (p *pipeline) hasPassed(name string) bool {
-	rule, counter := p.outputs.matchName(name, true)
-	key := newGroupKey(name, rule, counter)
-	last := p.lastSealed[key.seriesKey]
-	_, err := p.lookupStagedSource(name, "")
-	return last != nil && localsource.IsAbsent(err) && pbconv.IsInRange(key.getPosition(), last.key.getPassedRange())
+// recordSealed takes an output that is sealed or published as it is.
+func (p *pipeline) recordSealed(o *output) { delete(p.history.unsealed, o.name) }
+
+// encodeHistory returns nil for a source that is not one of several parts.
+func (p *pipeline) encodeHistory() *pb.PartHistory {
+	if !p.outputs.hasParts {
+		return nil
+	}
+	history := &pb.PartHistory{}
+	if end, _ := p.readEnd(); end != runIsComplete && !p.history.gapEnd.IsZero() {
+		history.GapEndTimeUnixNanos = p.history.gapEnd.UnixNano()
+	}
+	for name := range p.history.unsealed {
+		history.UnsealedPaths = append(history.UnsealedPaths, []byte(p.getRemotePath(name)))
+	}
+	if proto.Size(history) > pbconv.MaxPartHistoryBytes {
+		return &pb.PartHistory{GapEndTimeUnixNanos: math.MaxInt64}
+	}
+	return history
 }
 
-// failPart follows a last pass without errors. The catalog then takes over from hasPassed, for the parts that lag.
+// failPart follows a last pass without errors. The catalog then decides whether this part is empty, for the parts that lag.
 func (p *pass) failPart() error {
-	ranges := map[string]*pb.PartFailure_Range{} // by series ID
-	for _, last := range p.lastSealed {
-		passed := last.key.getPassedRange()
-		ranges[string(passed.GetSeriesId())] = passed
-	}
-	for _, c := range p.found.ordered {
-		if c.result != outputPublished || !c.isInherited {
-			continue
-		}
-		position := c.group.key.getPosition() // this part has the output, but has not staged it, so the range must begin after it
-		if passed := ranges[string(position.GetSeriesId())]; pbconv.IsInRange(position, passed) {
-			passed.StartKey = append(slices.Clone(position.GetSortKey()), 0)
-		}
-	}
-	failure := &pb.PartFailure{PassedRanges: slices.SortedFunc(maps.Values(ranges), func(a, b *pb.PartFailure_Range) int {
-		return bytes.Compare(a.GetSeriesId(), b.GetSeriesId())
-	})}
-	for proto.Size(failure) > pbconv.MaxPartFailureBytes {
-		failure.PassedRanges = failure.PassedRanges[:len(failure.PassedRanges)*7/8]
-	}
-	if err := p.session.FailPart(p.ctx, failure); err != nil {
+	if err := p.session.FailPart(p.ctx, p.encodeHistory()); err != nil {
 		return err
 	}
-	return p.updateParts() // for what other parts have sealed before the catalog had the ranges
+	return p.updateParts() // for what other parts have sealed before the catalog had the history
 }

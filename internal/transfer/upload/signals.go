@@ -101,8 +101,10 @@ type outputTable struct {
 	minAge time.Duration
 	// attemptStart is of the file system's clock. What was written before it may be what a killed job has left.
 	attemptStart time.Time
-	// previousStart is set if the source is one of several parts, and the run has had another attempt, which began then.
-	previousStart time.Time
+	// watchStart is that of this process. previousStart is that of the attempt before this one, if there was one.
+	watchStart, previousStart time.Time
+	// repartitionTime is the start of the last attempt that has changed the number of parts, if there was one.
+	repartitionTime time.Time
 	// hasParts means that the source is one of several parts, and hasScanned that the first scan of a watch has ended.
 	hasParts, hasScanned bool
 
@@ -214,7 +216,7 @@ func (t *outputTable) isInherited(o *output) bool {
 
 // isLeftover reports whether o is a part that an earlier attempt may have left.
 func (t *outputTable) isLeftover(o *output) bool {
-	return !t.previousStart.IsZero() && t.isInherited(o)
+	return (t.hasParts || o.oldestWrite.Before(t.repartitionTime)) && t.isInherited(o)
 }
 
 // isUntouched reports whether no file of o was written since the attempt began, or since o equalled the published output.
@@ -236,7 +238,7 @@ func (t *outputTable) isComplete(o *output, end runEnd) bool {
 		return true
 	case end == runSucceeded && (t.isFromAttempt(o) || o.rule.signal == signalAge):
 		return isQuiet || !o.hasLostFile
-	case t.isLeftover(o) && (end != runSucceeded || o.oldestWrite.Before(t.previousStart)):
+	case t.isLeftover(o) && (end != runSucceeded || o.oldestWrite.Before(t.previousStart) || o.oldestWrite.Before(t.repartitionTime)):
 		return false // the job may still write it again, or the other parts may be of another attempt
 	case end != runSucceeded && hasTemporaryParent(o.source):
 		return false // the job may still rename that directory

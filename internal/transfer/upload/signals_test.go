@@ -46,6 +46,7 @@ func listCompleteOutputs(p *pipeline, end runEnd) (names []string) {
 	}
 	for _, c := range found.ordered {
 		p.recordSurvey(c.output, c.entries)
+		p.readMarker(c.output)
 	}
 	for _, c := range found.ordered {
 		if p.outputs.isComplete(c.output, end) {
@@ -143,7 +144,7 @@ func TestChmodDoesNotCompleteALeftoverPart(t *testing.T) {
 	}
 	writePart("plt1")
 	writePart("plt2")
-	state, err := newPut([]string{directory}, Destination{}, Options{Outputs: []string{"rename:plt*"}, Watch: &WatchOptions{}})
+	state, err := newPut([]string{directory}, Destination{}, Options{Outputs: []string{"rename:plt*"}, Watch: &WatchOptions{}, PartCount: 2})
 	require.NoError(t, err)
 	p := &pipeline{put: state, operation: &operation{}}
 	p.outputs.previousStart, p.outputs.attemptStart = time.Now().Add(-2*time.Hour), time.Now()

@@ -117,8 +117,9 @@ func (w *watch) followUntilEnd() error {
 		end, _ := w.readEnd() // the pass reads it again
 		w.applyResults()
 		w.scanCount++
+		scanStart := time.Now()
 		w.scanner.Scan()
-		w.outputs.hasScanned = true
+		w.outputs.hasScanned, w.history.previousScanStart = true, scanStart
 		for ; len(w.signaled) > 0; w.signaled = w.signaled[1:] {
 			w.scanner.Recheck(w.signaled[0])
 		}
@@ -155,7 +156,7 @@ func (w *watch) reportHints() {
 // recordChange reports whether entry is in an output.
 func (w *watch) recordChange(entry *localsource.Entry) bool {
 	o, isMarker := w.outputs.findOutput(entry.RelativePath, entry.IsDir())
-	if isMarker {
+	if w.recordHistory(entry, o); isMarker {
 		w.signaled = append(w.signaled, strings.TrimSuffix(entry.RelativePath, markerSuffix))
 	}
 	if o != nil {

@@ -56,7 +56,11 @@ func (w *watch) recordDirectory(source *sourceFile, saved session.Saved, err err
 
 func (w *watch) saveReadyFiles() error {
 	readyByEntry, batch := map[*localsource.Entry]localsource.Ready{}, newAncestorBatch(w.tree)
-	for _, ready := range w.scanner.TakeReady(maxQueuedFiles - w.sender.countQueued()) {
+	readyFiles := w.scanner.TakeReady(maxQueuedFiles - w.sender.countQueued())
+	if w.outputs.hasParts { // the catalog takes the order of staging for that of writing
+		slices.SortStableFunc(readyFiles, func(a, b localsource.Ready) int { return a.WriteTime().Compare(b.WriteTime()) })
+	}
+	for _, ready := range readyFiles {
 		if o, isMarker := w.outputs.findOutput(ready.RelativePath, false); isMarker || w.isLeftToLaterStage(ready.RelativePath, o) ||
 			w.isLeftToOtherShards(ready.Entry, o) {
 			w.scanner.Finish(ready, true, 0)

@@ -14,8 +14,8 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
-// A live part seals as empty the outputs that it has passed. A failed one records their ranges before it exits,
-// so that the catalog can do so for the outputs that other parts seal later.
+// Up to format 5, a part that had succeeded counted as empty without evidence, and a failed one sent the ranges of the names that
+// it had passed. This file has what such log entries need, and records a failure in any format.
 
 // encodePartFailureKey is that of a tombstone. Its eviction only leaves outputs unpublished.
 func encodePartFailureKey(upload pending.Upload, part uint32) core.Key {
@@ -26,13 +26,15 @@ func encodePartFailureKey(upload pending.Upload, part uint32) core.Key {
 func (t *Transaction) recordFailure(run UploadRun, failure *pb.PartFailure) error {
 	if !run.upload.HasParts() {
 		return core.Reject(connect.CodeInvalidArgument, "part_failure is set, but the upload of %q is not one of several parts", run.upload.Root)
-	} else if size := proto.Size(failure); size > pbconv.MaxPartFailureBytes {
-		return core.Reject(connect.CodeInvalidArgument, "part_failure has %d bytes, the limit is %d", size, pbconv.MaxPartFailureBytes)
+	} else if size := proto.Size(failure); size > pbconv.MaxPartHistoryBytes {
+		return core.Reject(connect.CodeInvalidArgument, "part_failure has %d bytes, the limit is %d", size, pbconv.MaxPartHistoryBytes)
 	}
 	if part := run.upload.Run.GetPart(); t.getRunState(run) == pb.RunState_RUN_STATE_OPEN {
 		run.attempt.FailedParts = partSet(run.attempt.GetFailedParts()).with(part)
 		t.writeRun(run)
-		t.SetTombstone(encodePartFailureKey(run.upload, part), &pb.TombstoneRecord{PartFailure: failure})
+		if t.PredatesFormat(6) {
+			t.SetTombstone(encodePartFailureKey(run.upload, part), &pb.TombstoneRecord{PartFailure: failure})
+		}
 	}
 	return nil
 }
@@ -57,4 +59,26 @@ func (w *OutputWriter) addFailedParts(whole namespace.Entry, path string, positi
 	}
 	w.StepEntryCount += readCount
 	return sealedParts, nil
+}
+
+// hasAllFormat5Parts is hasAllParts for a command of format 5.
+func (t *Transaction) hasAllFormat5Parts(run UploadRun, whole namespace.Entry) (_ bool, readCount int, _ error) {
+	sealedParts := partSet(whole.Output.GetSealedParts())
+	lackingCount := run.upload.Run.GetPartCount() - sealedParts.count()
+	if run.countUnsealedParts(whole) > 0 || whole.Output.GetNeedsEveryPart() && (lackingCount > 0 || whole.Output.GetHasOrdinaryPart()) {
+		return false, 0, nil
+	} else if lackingCount >= extentsPerStepEntry {
+		if err := t.CheckStep(); err != nil {
+			return false, 0, err
+		}
+		readCount = int(lackingCount)
+	}
+	for part := range run.upload.Run.GetPartCount() {
+		if sealedParts.has(part) {
+			continue
+		} else if _, isStaged, err := t.GetDescendant(*whole.Above.Above, run.upload.FormatStagingName(int(part))+"/"+whole.Name); isStaged || err != nil {
+			return false, readCount, err
+		}
+	}
+	return true, readCount, nil
 }

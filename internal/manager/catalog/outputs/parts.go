@@ -18,7 +18,7 @@ import (
 )
 
 // Each of several parts stages an output in a directory of its own. Its seal merges that into the whole, in bounded
-// steps. The whole's entry records which parts are sealed, and is published once the others have succeeded without the output.
+// steps. The whole's entry records which parts are sealed, and is published once the others count as empty.
 
 // partSet is a bit set of part numbers.
 type partSet []byte
@@ -37,6 +37,15 @@ func (s partSet) without(part uint32) partSet {
 		remaining[part/8] &^= 1 << (part % 8)
 	}
 	return remaining
+}
+
+func (s partSet) hasAll(other partSet) bool {
+	for index, element := range other {
+		if element != 0 && (index >= len(s) || element&^s[index] != 0) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s partSet) count() (count uint32) {
@@ -76,6 +85,9 @@ func (w *OutputWriter) RecordPartChange(path string) error {
 		return nil
 	}
 	whole, _, err := w.getStagedEntry(w.upload, pending.WholeVersion, path)
+	if err == nil {
+		err = w.recordFirstStaging(path)
+	}
 	switch part := w.upload.Run.GetPart(); {
 	case err != nil || whole.Output.GetFailure() != "":
 	case partSet(whole.Output.GetSealedParts()).has(part):
@@ -86,7 +98,7 @@ func (w *OutputWriter) RecordPartChange(path string) error {
 	return err
 }
 
-func (r *Reader) describeStagedOutput(run UploadRun, path string) (*pb.StagedOutput, error) {
+func (r *Reader) describeStagedOutput(run UploadRun, path string, history *pb.PartHistory) (*pb.StagedOutput, error) {
 	output := &pb.StagedOutput{Path: []byte(path), State: pb.OutputState_OUTPUT_STATE_STAGED, HasOwnEntry: true, UnsealedPartCount: 1}
 	if !run.upload.HasParts() {
 		return output, nil
@@ -95,7 +107,9 @@ func (r *Reader) describeStagedOutput(run UploadRun, path string) (*pb.StagedOut
 	_, hasOwnEntry, ownErr := r.getStagedEntry(run.upload, int(part), path)
 	whole, _, err := r.getStagedEntry(run.upload, pending.WholeVersion, path)
 	output.HasOwnEntry, output.SealedPath, output.Failure = hasOwnEntry, []byte(whole.Path), whole.Output.GetFailure()
-	output.UnsealedPartCount = run.countUnsealedParts(whole)
+	if output.UnsealedPartCount = run.countUnsealedParts(whole); err == nil {
+		output.NeedsEmptySeal, err = r.needsEmptySeal(run, whole, history)
+	}
 	switch {
 	case output.GetFailure() != "":
 		output.State = pb.OutputState_OUTPUT_STATE_FAILED
@@ -132,6 +146,7 @@ func (w *OutputWriter) sealPart(path string, own *namespace.Entry, seal *pb.Seal
 	case !hasWhole && own == nil:
 		failure := fmt.Sprintf("no part has %q any longer", path) // another may have just closed the run
 		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_FAILED, Failure: failure}, w.checkSealedTotals(path, nil, seal)
+	case w.Run.HasSucceeded() && !w.PredatesFormat(6): // its history decides whether it is empty
 	default:
 		whole, err = w.addPart(whole, own, path, seal)
 	}
@@ -153,6 +168,9 @@ func (w *OutputWriter) addPart(whole namespace.Entry, own *namespace.Entry, path
 			return whole, err
 		}
 	}
+	if err := validatePosition(seal.GetPosition()); err != nil && !w.PredatesFormat(6) {
+		return whole, err
+	}
 	switch {
 	case own == nil:
 	case whole.Path == "":
@@ -173,7 +191,12 @@ func (w *OutputWriter) addPart(whole namespace.Entry, own *namespace.Entry, path
 	} else if err != nil {
 		return whole, err
 	}
-	sealedParts, err := w.addFailedParts(whole, path, seal.GetPosition())
+	sealedParts := partSet(whole.Output.GetSealedParts())
+	if w.PredatesFormat(6) {
+		sealedParts, err = w.addFailedParts(whole, path, seal.GetPosition())
+	} else if own != nil {
+		err = w.recordFilledPart(&whole, path, seal)
+	}
 	if err != nil {
 		return whole, err
 	}
@@ -264,34 +287,26 @@ func (t *Transaction) compareEntries(a, b namespace.Entry) (isSame, isKnown bool
 	return !hasMore, !hasMore, cmp.Or(err, otherErr)
 }
 
-// publishIfSealed publishes whole if each part has sealed it, or has succeeded without it.
+// publishIfSealed publishes whole if each part has sealed it, or counts as empty.
 func (t *Transaction) publishIfSealed(run UploadRun, whole namespace.Entry) (*pb.SealResult, error) {
 	if failure := whole.Output.GetFailure(); failure != "" {
 		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_FAILED, Failure: failure}, nil
-	} else if run.countUnsealedParts(whole) > 0 {
-		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_SEALED}, nil
 	}
-	path := core.JoinPath(whole.Above.Above.Path, whole.Name)
-	lackingCount := run.upload.Run.GetPartCount() - partSet(whole.Output.GetSealedParts()).count()
-	if whole.Output.GetNeedsEveryPart() && (lackingCount > 0 || whole.Output.GetHasOrdinaryPart()) {
-		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_SEALED}, nil
-	} else if lackingCount >= extentsPerStepEntry {
-		if err := t.CheckStep(); err != nil {
-			return nil, err
-		}
-		defer func() { t.StepEntryCount += int(lackingCount) }()
+	isReady, readCount, err := t.hasAllParts(run, whole)
+	defer func() { t.StepEntryCount += readCount }()
+	if !isReady {
+		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_SEALED}, err
 	}
-	for part := range run.upload.Run.GetPartCount() {
-		if partSet(whole.Output.GetSealedParts()).has(part) {
-			continue
-		}
-		partPath := run.upload.FormatStagingName(int(part)) + "/" + whole.Name
-		if _, isStaged, err := t.GetDescendant(*whole.Above.Above, partPath); isStaged || err != nil {
-			return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_SEALED}, err
-		}
-	}
-	result, err := t.publishOutput(whole, path, core.Revision(run.attempt.GetRevision()))
-	if err == nil {
+	path, filledParts := core.JoinPath(whole.Above.Above.Path, whole.Name), partSet(whole.Output.GetFilledParts())
+	result, err := t.publishOutput(whole, path, proposal{
+		declaration: whole.Output.GetDeclaration(), stagedSince: core.Revision(run.attempt.GetRevision()),
+		filledParts: filledParts, hasEmptyPart: filledParts.count() < run.upload.Run.GetPartCount(),
+	})
+	switch state := result.GetState(); {
+	case err != nil || state == pb.OutputState_OUTPUT_STATE_SEALED:
+	case state == pb.OutputState_OUTPUT_STATE_FAILED:
+		t.EditOutputRecord(&whole, func(record *pb.OutputRecord) { record.Failure = result.GetFailure() })
+	default:
 		t.SetTombstone(encodeSealedOutputKey(run.upload, path), &pb.TombstoneRecord{})
 	}
 	return result, err

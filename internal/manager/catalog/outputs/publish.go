@@ -97,7 +97,9 @@ func (w *OutputWriter) sealWhole(path string, own *namespace.Entry, seal *pb.Sea
 		if version, err := w.GetTreeVersion(*own); err != nil || seal.GetIfVersion() != 0 && version > core.Revision(seal.GetIfVersion()) {
 			return nil, cmp.Or(err, core.Reject(connect.CodeAborted, "the staged version of %q has changed since its comparison", path))
 		}
-		return w.publishOutput(*own, path, own.LinkRevision)
+		return w.publishOutput(*own, path, proposal{
+			declaration: seal.GetDeclaration(), stagedSince: own.LinkRevision, coveredLinkRevision: core.Revision(seal.GetCoveredLinkRevision()),
+		})
 	}
 	if published, _, err := w.Access.GetEntry(path); !published.Output.GetIsPublished() {
 		return nil, cmp.Or(err, core.Reject(connect.CodeNotFound, "%q is neither staged nor published", path))
@@ -119,8 +121,8 @@ func (t *Transaction) checkSealedTotals(path string, staged *namespace.Entry, se
 	return err
 }
 
-// publishOutput takes a complete output, of which nothing was staged before stagedSince. A rejection leaves it staged.
-func (t *Transaction) publishOutput(staged namespace.Entry, path string, stagedSince core.Revision) (*pb.SealResult, error) {
+// publishOutput takes a complete output. A rejection, or the result FAILED or SEALED, leaves it staged.
+func (t *Transaction) publishOutput(staged namespace.Entry, path string, p proposal) (*pb.SealResult, error) {
 	destination, err := t.FindTarget(path)
 	if err := cmp.Or(err, t.CheckSymlinkPath(staged, path)); err != nil {
 		return nil, err
@@ -131,18 +133,19 @@ func (t *Transaction) publishOutput(staged namespace.Entry, path string, stagedS
 			return nil, err
 		} else if err := cmp.Or(t.CheckDetachable(*replaced), t.Access.CheckRemoveDescendants(*replaced)); err != nil {
 			return nil, err
-		} else if isSubset, err := t.compareVersions(staged, *replaced, stagedSince); err != nil {
-			return nil, err
-		} else if isSubset {
-			result.State = pb.OutputState_OUTPUT_STATE_SUBSET
-			return result, cmp.Or(t.PurgeEntry(staged), t.DeleteEmptyStagingDirectory(stagingDirectory))
-		} else if result.KeptPath, err = t.displaceVersion(*replaced); err != nil {
+		}
+		refusal, mustKeep, err := t.checkReplacement(&staged, *replaced, p)
+		if refusal.GetState() == pb.OutputState_OUTPUT_STATE_SUBSET {
+			return refusal, cmp.Or(t.PurgeEntry(staged), t.DeleteEmptyStagingDirectory(stagingDirectory))
+		} else if refusal != nil || err != nil {
+			return refusal, err
+		} else if result.KeptPath, err = t.displaceVersion(*replaced, mustKeep); err != nil {
 			return nil, err
 		}
-		staged = inheritLaterAccess(staged, *replaced, stagedSince)
+		staged = inheritLaterAccess(staged, *replaced, p.stagedSince)
 		staged.ArrivalTimeUnixNanos = max(staged.ArrivalTimeUnixNanos, replaced.ArrivalTimeUnixNanos)
 	}
-	staged.Output = &pb.OutputRecord{IsPublished: true, PublishedRevision: uint64(t.Revision())}
+	staged.Output = &pb.OutputRecord{IsPublished: true, PublishedRevision: uint64(t.Revision()), FilledParts: p.filledParts}
 	published, err := t.RelinkEntry(staged, destination.Ancestor, staged.Name)
 	if err != nil {
 		return nil, err
@@ -177,8 +180,8 @@ func (t *Transaction) CheckDetachable(entry namespace.Entry) error {
 }
 
 // compareVersions visits the descendants of staged only if it may be a mere subset of replaced, or replaced has changed since
-// stagedSince, as by a chmod that must not be undone. It continues where an earlier command has returned ErrStepFull.
-func (t *Transaction) compareVersions(staged, replaced namespace.Entry, stagedSince core.Revision) (isSubset bool, _ error) {
+// p.stagedSince, as by a chmod that must not be undone. It continues where an earlier command has returned ErrStepFull.
+func (t *Transaction) compareVersions(staged, replaced namespace.Entry, p proposal) (isSubset bool, _ error) {
 	if !staged.IsDirectory() || !replaced.IsDirectory() {
 		return false, nil
 	}
@@ -192,15 +195,21 @@ func (t *Transaction) compareVersions(staged, replaced namespace.Entry, stagedSi
 		progress = nil
 	}
 	isSmaller := stagedTree.CountEntries() < replacedTree.CountEntries() && stagedTree.Bytes <= replacedTree.Bytes
-	isSubset = t.Saving.Upload.Run.GetIsWatch() && replacedTree.Directory.IsPublishedOutput && isSmaller && !progress.GetHasDifference()
+	refusesSubset := p.declaration != pb.WholeDeclaration_WHOLE_DECLARATION_ATOMIC
+	if t.PredatesFormat(6) {
+		refusesSubset = t.Saving.Upload.Run.GetIsWatch()
+	}
+	isSubset = refusesSubset && replacedTree.Directory.IsPublishedOutput && isSmaller && !progress.GetHasDifference()
 	walk := namespace.Walk{Start: staged.SortKey() + string(progress.GetNextComparedKey())}
 	for entry, err := range t.ScanDescendants(staged, walk) {
-		if err != nil || !isSubset && replacedTree.Directory.Version <= stagedSince {
+		if err != nil || !isSubset && replacedTree.Directory.Version <= p.stagedSince {
 			return false, err
 		} else if err := t.ChargeStep(1); err != nil {
 			t.EditOutputRecord(&staged, func(record *pb.OutputRecord) {
 				record.NextComparedKey, record.ComparedRevision = []byte(entry.SortKey()[len(staged.SortKey()):]), uint64(t.Revision())
-				record.HasDifference = !isSubset
+				if record.HasDifference = !isSubset; progress == nil {
+					record.DropSearch = nil
+				}
 			})
 			return false, err
 		}
@@ -211,7 +220,7 @@ func (t *Transaction) compareVersions(staged, replaced namespace.Entry, stagedSi
 		if err != nil {
 			return false, err
 		}
-		if updated := inheritLaterAccess(entry, counterpart, stagedSince); updated.GetProtection() != entry.GetProtection() {
+		if updated := inheritLaterAccess(entry, counterpart, p.stagedSince); updated.GetProtection() != entry.GetProtection() {
 			t.UpdateEntry(entry, updated)
 		}
 	}
@@ -230,11 +239,12 @@ func inheritLaterAccess(staged, replaced namespace.Entry, stagedSince core.Revis
 	return staged
 }
 
-// displaceVersion moves an entry to .NAME.~VERSION~ and returns that path, or else to the trash. It writes nothing if it is rejected.
-func (t *Transaction) displaceVersion(replaced namespace.Entry) (keptPath []byte, err error) {
+// displaceVersion moves an entry to .NAME.~VERSION~ and returns that path, if mustKeep or it may have lost its source.
+// It moves any other to the trash, and writes nothing if it is rejected.
+func (t *Transaction) displaceVersion(replaced namespace.Entry, mustKeep bool) (keptPath []byte, err error) {
 	var kept privacy.Target
 	isKept, err := t.mayHaveLostSource(replaced)
-	if isKept && err == nil {
+	if isKept = isKept || mustKeep; isKept && err == nil {
 		if kept, err = t.FindVersionTarget(replaced); err == nil {
 			err = t.CheckPathLengths(replaced, kept.Path)
 		}
@@ -278,7 +288,7 @@ func (t *Transaction) mayHaveLostSource(root namespace.Entry) (bool, error) {
 		return t.MayBeOnlyCopy(&root), nil
 	}
 	directory, err := t.ReadDirectory(root.Directory)
-	if err != nil || directory.HasNoOnlyCopy && uint64(root.LinkRevision) >= consensus.GetEpochStart(uint64(t.Revision())) {
+	if err != nil || t.hasNeverHeldOnlyCopy(root, directory) {
 		return false, err
 	}
 	entryCount := 0
@@ -290,6 +300,11 @@ func (t *Transaction) mayHaveLostSource(root namespace.Entry) (bool, error) {
 	}
 	t.StepEntryCount += entryCount / extentsPerStepEntry
 	return false, nil
+}
+
+// hasNeverHeldOnlyCopy takes the record of the directory root. A restore may have lost the receipts of an earlier epoch.
+func (t *Transaction) hasNeverHeldOnlyCopy(root namespace.Entry, directory *accounting.Directory) bool {
+	return directory.HasNoOnlyCopy && uint64(root.LinkRevision) >= consensus.GetEpochStart(uint64(t.Revision()))
 }
 
 // AbortUploadsWithMarksIn ends the uploads that would save the rest of a replaced tree into its successor.

@@ -64,7 +64,9 @@ func (t *Transaction) FinishRun(request *pb.FinishRunRequest) (*pb.FinishRunResp
 	}
 	t.Saving.Upload = upload
 	response := &pb.FinishRunResponse{Closure: &pb.RunClosure{}}
-	if failure := request.GetPartFailure(); failure != nil {
+	if err := t.recordHistory(run, request.GetHistory()); err != nil {
+		return nil, err
+	} else if failure := request.GetPartFailure(); failure != nil {
 		return response, t.recordFailure(run, failure)
 	} else if end := request.GetShardEnd(); end != nil {
 		if response.Shard, err = t.endShard(upload, end); errors.Is(err, core.ErrStepFull) {

@@ -137,12 +137,12 @@ func (r *Reader) GetRunStatus(upload pending.Upload) (*pb.RunStatus, error) {
 		return nil, err
 	}
 	previous := run.findAttempt(func(other *pb.AttemptRecord) bool {
-		return run.isCurrent(other) && other.GetRevision() < upload.Run.GetAttemptRevision()
+		return (run.isCurrent(other) || !r.PredatesFormat(6)) && other.GetRevision() < upload.Run.GetAttemptRevision()
 	})
 	return &pb.RunStatus{
 		State: r.getRunState(run), StartTimeUnixNanos: run.attempt.GetStartTimeUnixNanos(), HasSucceeded: run.HasSucceeded(),
 		UnfinishedPartCount: countUnfinishedParts(run.attempt), AttemptRevision: upload.Run.GetAttemptRevision(),
-		PreviousStartTimeUnixNanos: previous.GetStartTimeUnixNanos(),
+		PreviousStartTimeUnixNanos: previous.GetStartTimeUnixNanos(), RepartitionTimeUnixNanos: run.attempt.GetRepartitionTimeUnixNanos(),
 	}, nil
 }
 
@@ -283,6 +283,11 @@ func (t *Transaction) beginAttempt(run UploadRun, request *pb.RunRequest) (_ *pb
 	if repeated := run.findAttemptWithID(attempt.GetId()); run.isCurrent(repeated) {
 		attempt.StartTimeUnixNanos = min(attempt.GetStartTimeUnixNanos(), repeated.GetStartTimeUnixNanos())
 	}
+	if last := run.findAttempt(func(*pb.AttemptRecord) bool { return true }); last != nil && !t.PredatesFormat(6) {
+		if attempt.RepartitionTimeUnixNanos = last.GetRepartitionTimeUnixNanos(); max(1, last.GetPartCount()) != max(1, attempt.GetPartCount()) {
+			attempt.RepartitionTimeUnixNanos = attempt.GetStartTimeUnixNanos()
+		}
+	}
 	run.record.Attempts = append(run.record.Attempts[max(0, len(run.record.GetAttempts())-maxAttempts+1):], attempt)
 	if previous == nil || max(previous.GetPartCount(), attempt.GetPartCount()) > 1 {
 		return attempt, nil
@@ -302,6 +307,9 @@ func (t *Transaction) beginAttempt(run UploadRun, request *pb.RunRequest) (_ *pb
 // continueAttempt ends any other upload of the same part, so that only shards share a staging directory.
 func (t *Transaction) continueAttempt(run UploadRun, request *pb.RunRequest) (err error) {
 	run.attempt.StartTimeUnixNanos = min(run.attempt.GetStartTimeUnixNanos(), request.GetStartTimeUnixNanos())
+	if !t.PredatesFormat(6) {
+		run.attempt.RepartitionTimeUnixNanos = min(run.attempt.GetRepartitionTimeUnixNanos(), run.attempt.GetStartTimeUnixNanos())
+	}
 	run.attempt.FailedParts = partSet(run.attempt.GetFailedParts()).without(request.GetPart()) // its source may change again
 	run.contestLastAttempt()
 	uploads := t.listRunUploads(run, func(other pending.Upload) bool {

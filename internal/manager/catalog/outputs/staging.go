@@ -50,7 +50,7 @@ func (t *Transaction) DeleteEmptyStagingDirectory(entry namespace.Entry) error {
 }
 
 // ListStagedOutputs returns one page of the unpublished outputs of an upload's own part, and then of those that only other parts have.
-func (r *Reader) ListStagedOutputs(upload pending.Upload, cursor []byte) (*pb.ListStagedOutputsResponse, error) {
+func (r *Reader) ListStagedOutputs(upload pending.Upload, request *pb.ListStagedOutputsRequest) (*pb.ListStagedOutputsResponse, error) {
 	run, err := r.getUploadRun(upload)
 	if err != nil {
 		return nil, err
@@ -61,14 +61,14 @@ func (r *Reader) ListStagedOutputs(upload pending.Upload, cursor []byte) (*pb.Li
 	if upload.HasParts() {
 		names = append(names, upload.FormatStagingName(pending.WholeVersion))
 	}
-	firstSortName, firstKey, _ := strings.Cut(string(cursor), "\x00")
+	firstSortName, firstKey, _ := strings.Cut(string(request.GetCursor()), "\x00")
 	for _, name := range names {
 		for directory, err := range r.ScanStagingDirectories(upload.GetStagingScope(), name+"/", core.Key(firstKey)) {
 			if string(directory.RowKey) != firstKey {
 				firstSortName = ""
 			}
 			if err == nil && directory.Path != "" {
-				err = r.addStagedOutputs(response, run, directory, firstSortName)
+				err = r.addStagedOutputs(response, run, directory, firstSortName, request.GetHistory())
 			}
 			if err != nil || len(response.GetNextCursor()) > 0 {
 				return response, err
@@ -79,7 +79,7 @@ func (r *Reader) ListStagedOutputs(upload pending.Upload, cursor []byte) (*pb.Li
 }
 
 func (r *Reader) addStagedOutputs(
-	response *pb.ListStagedOutputsResponse, run UploadRun, directory uploads.StagingDirectory, firstSortName string,
+	response *pb.ListStagedOutputsResponse, run UploadRun, directory uploads.StagingDirectory, firstSortName string, history *pb.PartHistory,
 ) error {
 	for child, err := range r.ScanChildren(directory.Entry, firstSortName) {
 		if err != nil {
@@ -88,7 +88,7 @@ func (r *Reader) addStagedOutputs(
 			response.NextCursor = core.Key(child.GetSortName() + "\x00").WithBytes(directory.RowKey)
 			return nil
 		}
-		output, err := r.describeStagedOutput(run, core.JoinPath(directory.Above.Path, child.Name))
+		output, err := r.describeStagedOutput(run, core.JoinPath(directory.Above.Path, child.Name), history)
 		if err != nil {
 			return err
 		} else if isOwn := directory.Name == run.upload.GetStagingName(); isOwn || !output.GetHasOwnEntry() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
@@ -45,8 +46,8 @@ func (s *Session) DiscardStaged(ctx context.Context, stagedPath string) error {
 // CompareFunc reports whether the source of the file at finalPath has the bytes of the one that another part has sealed at sealedPath.
 type CompareFunc func(finalPath, sealedPath string) (isIdentical bool, _ error)
 
-// Seal states that the upload's part of the output at outputPath is complete. The result is SEALED, PUBLISHED,
-// SUBSET or FAILED. Concurrent calls share requests. It waits while an earlier attempt may be live, and can fail with ErrContested.
+// Seal states that the upload's part of the output at outputPath is complete. The result is SEALED, PUBLISHED
+// or SUBSET; FAILED is an error. Concurrent calls share requests. It waits while an earlier attempt may be live, and can fail with ErrContested.
 // compare may be nil.
 func (s *Session) Seal(ctx context.Context, outputPath string, seal *pb.Seal, compare CompareFunc) (*pb.SealResult, error) {
 	for {
@@ -59,6 +60,8 @@ func (s *Session) Seal(ctx context.Context, outputPath string, seal *pb.Seal, co
 		case err != nil:
 		case state == pb.OutputState_OUTPUT_STATE_BLOCKED:
 			err = s.waitForEarlierAttempt(ctx, result.GetRunState())
+		case state == pb.OutputState_OUTPUT_STATE_FAILED:
+			return result, connect.NewError(connect.CodeAborted, errors.New(result.GetFailure()))
 		case state != pb.OutputState_OUTPUT_STATE_SEALING:
 			return result, nil
 		case result.GetComparedContentId() != 0 && compare != nil:
@@ -69,6 +72,14 @@ func (s *Session) Seal(ctx context.Context, outputPath string, seal *pb.Seal, co
 			return nil, err
 		}
 	}
+}
+
+// SealEmpty is Seal for a part that lacks the output, or has sealed it. ListStagedOutputs reports a failure.
+func (s *Session) SealEmpty(ctx context.Context, outputPath string, compare CompareFunc) error {
+	if result, err := s.Seal(ctx, outputPath, &pb.Seal{}, compare); result.GetState() != pb.OutputState_OUTPUT_STATE_FAILED {
+		return err
+	}
+	return nil
 }
 
 func (s *Session) waitForEarlierAttempt(ctx context.Context, state pb.RunState) error {
@@ -88,8 +99,8 @@ func (s *Session) waitForEarlierAttempt(ctx context.Context, state pb.RunState) 
 }
 
 // ListStagedOutputs returns the unpublished outputs that the upload's part has staged, or that another part has sealed.
-func (s *Session) ListStagedOutputs(ctx context.Context) (outputs []*pb.StagedOutput, _ error) {
-	for request := (&pb.ListStagedOutputsRequest{Token: s.token}); ; {
+func (s *Session) ListStagedOutputs(ctx context.Context, history *pb.PartHistory) (outputs []*pb.StagedOutput, _ error) {
+	for request := (&pb.ListStagedOutputsRequest{Token: s.token, History: history}); ; {
 		page, err := s.cluster.Uploads.ListStagedOutputs(ctx, request)
 		if err != nil {
 			return nil, err
@@ -103,25 +114,31 @@ func (s *Session) ListStagedOutputs(ctx context.Context) (outputs []*pb.StagedOu
 
 // FinishRun records the success of the upload's part, publishes the outputs that lacked only that, and closes the run if no other
 // part is unfinished. GetRunStatus then tells which. The session stays open for receipts. It can fail with ErrContested.
-func (s *Session) FinishRun(ctx context.Context) (*pb.RunClosure, error) {
-	_, closure, err := s.EndShare(ctx, nil)
+func (s *Session) FinishRun(ctx context.Context, history *pb.PartHistory) (*pb.RunClosure, error) {
+	_, closure, err := s.sendEnd(ctx, nil, history)
 	if err == nil && s.GetRunStatus().GetState() == pb.RunState_RUN_STATE_OPEN {
 		err = s.publishSealedOutputs(ctx)
 	}
 	return closure, err
 }
 
-// FailPart records what the upload's part has passed, for the outputs that other parts seal from now on.
-func (s *Session) FailPart(ctx context.Context, failure *pb.PartFailure) error {
-	_, err := s.cluster.Uploads.FinishRun(ctx, &pb.FinishRunRequest{RequestId: managerclient.NewRequestID(), Token: s.token, PartFailure: failure})
+// FailPart records the failure of the upload's part, for the outputs that other parts seal from now on.
+func (s *Session) FailPart(ctx context.Context, history *pb.PartHistory) error {
+	_, err := s.cluster.Uploads.FinishRun(ctx, &pb.FinishRunRequest{
+		RequestId: managerclient.NewRequestID(), Token: s.token, PartFailure: &pb.PartFailure{}, History: history,
+	})
 	return err
 }
 
 // EndShare states that the upload has saved its share of the run, as a shard if shardEnd is set. If that completes the transfer, it closes the run.
 func (s *Session) EndShare(ctx context.Context, shardEnd *pb.ShardEnd) (*pb.ShardStatus, *pb.RunClosure, error) {
+	return s.sendEnd(ctx, shardEnd, nil)
+}
+
+func (s *Session) sendEnd(ctx context.Context, shardEnd *pb.ShardEnd, history *pb.PartHistory) (*pb.ShardStatus, *pb.RunClosure, error) {
 	closure := &pb.RunClosure{}
 	for {
-		request := &pb.FinishRunRequest{RequestId: managerclient.NewRequestID(), Token: s.token, ShardEnd: shardEnd}
+		request := &pb.FinishRunRequest{RequestId: managerclient.NewRequestID(), Token: s.token, ShardEnd: shardEnd, History: history}
 		response, err := s.cluster.Uploads.FinishRun(ctx, request)
 		if err != nil {
 			return nil, closure, err
@@ -141,10 +158,10 @@ func (s *Session) EndShare(ctx context.Context, shardEnd *pb.ShardEnd) (*pb.Shar
 
 // publishSealedOutputs repeats the seal of each output whose other parts are all sealed or have succeeded.
 func (s *Session) publishSealedOutputs(ctx context.Context) error {
-	outputs, err := s.ListStagedOutputs(ctx)
+	outputs, err := s.ListStagedOutputs(ctx, nil)
 	for _, output := range outputs {
 		if err == nil && output.GetState() == pb.OutputState_OUTPUT_STATE_SEALED && output.GetUnsealedPartCount() == 0 {
-			_, err = s.Seal(ctx, string(output.GetPath()), &pb.Seal{}, nil)
+			err = s.SealEmpty(ctx, string(output.GetPath()), nil)
 		}
 	}
 	return err
