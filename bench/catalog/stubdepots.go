@@ -87,7 +87,7 @@ func (s *stubDepots) startDepot(
 		Dialer: transport.Dialer{Credentials: credentials}, Secret: secret, Address: address, Managers: []string{manager},
 		OnManagersChanged: func([]string) {}, OnRevocations: func([]string) {}, Logger: slog.New(slog.DiscardHandler),
 		GetStatus: func() *pb.HeartbeatRequest {
-			return &pb.HeartbeatRequest{CapacityBytes: stubCapacityBytes, MaxLeaseNanos: int64(s.maxLease)}
+			return &pb.HeartbeatRequest{CapacityBytes: stubCapacityBytes, MaxLeaseNanos: int64(s.maxLease), FileSystemId: 1}
 		},
 	}
 	go sender.Run(ctx)

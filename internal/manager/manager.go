@@ -229,6 +229,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.resolver.Gossip.Run,
 		m.renewer.Run,
 		m.runDepotRegistration,
+		m.runOldDepotSearch,
 		m.newAnnouncer(config).Run,
 		m.catalog.RunClock,
 		m.catalog.RunPacer,

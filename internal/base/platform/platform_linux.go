@@ -131,3 +131,15 @@ func normalizeIOPriority(priority uintptr) uintptr {
 	}
 	return priority
 }
+
+// isNetworkFileSystem includes FUSE, which may be a client of one.
+func isNetworkFileSystem(stat *unix.Statfs_t) bool {
+	const beegfsMagic, gfs2Magic, gpfsMagic, lustreMagic, panfsMagic, wekaMagic = 0x19830326, 0x01161970, 0x47504653, 0x0bd00bd0, 0xaad7aaea, 0x18031977
+	switch uint32(stat.Type) {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC, unix.OCFS2_SUPER_MAGIC,
+		unix.V9FS_MAGIC, beegfsMagic, gfs2Magic, gpfsMagic, lustreMagic, panfsMagic, wekaMagic:
+		return true
+	default:
+		return false
+	}
+}

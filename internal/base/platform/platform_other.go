@@ -40,6 +40,8 @@ func ReadWallClockOffset() time.Duration { return 0 }
 
 func restoreDefaultAction(received syscall.Signal) { signal.Reset(received) }
 
+func isNetworkFileSystem(stat *unix.Statfs_t) bool { return stat.Flags&unix.MNT_LOCAL == 0 }
+
 func computeDiskSpace(stat *unix.Statfs_t) (freeBytes, totalBytes int64) {
 	return int64(stat.Bavail * uint64(stat.Bsize)), int64(stat.Blocks * uint64(stat.Bsize))
 }

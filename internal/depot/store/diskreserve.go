@@ -106,6 +106,9 @@ func computeFileSystemID(boot platform.BootID, wallClockOffset time.Duration, ho
 
 // ReadFileSystemID is not cached, because a clock step changes the result for every store of the kernel.
 func (s *Store) ReadFileSystemID() uint64 {
+	if id := platform.IdentifyNetworkFileSystem(s.reserve.directory.path); id != 0 {
+		return id
+	}
 	boot, _ := platform.ReadBootClock()
 	hostname, _ := os.Hostname()
 	return computeFileSystemID(boot, platform.ReadWallClockOffset(), hostname, s.directoryID.Device)

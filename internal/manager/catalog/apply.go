@@ -32,7 +32,7 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 	case *pb.Command_Configure:
 		return &pb.CommandResult{}, t.ApplySettings(operation.Configure)
 	case *pb.Command_RegisterDepots:
-		return &pb.CommandResult{}, t.RegisterDepots(operation.RegisterDepots)
+		return &pb.CommandResult{}, cmp.Or(t.RegisterDepots(operation.RegisterDepots), t.ExtendOpenDrains())
 	case *pb.Command_AdvanceTime:
 		return &pb.CommandResult{}, cmp.Or(t.advanceTime(operation.AdvanceTime), t.ReviewRules())
 	case *pb.Command_ExpireFiles:

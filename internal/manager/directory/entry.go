@@ -87,6 +87,9 @@ type Entry struct {
 	// LastGrantAt is the latest time accepted by [Directory.ReportGrant], or zero.
 	LastGrantAt time.Time
 
+	// LacksFill means that the depot's process is too old to take a copy. Its Status then has no room.
+	LacksFill bool
+
 	// blocker is what keeps the depot offline although its heartbeats arrive.
 	blocker string
 }

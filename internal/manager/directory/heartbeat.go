@@ -71,7 +71,10 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	record.heartbeatAt, record.receivedAt, record.uptime = d.listeningTime, time.Now(), beat.uptime
 	if record.incarnation != beat.incarnation {
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
-		record.MeanOutboundRate, record.PeakOutboundRate = 0, 0
+		record.MeanOutboundRate, record.PeakOutboundRate, record.LacksFill = 0, 0, false
+	}
+	if record.LacksFill {
+		record.FreeBytes, record.DeficitBytes = 0, record.UsedBytes
 	}
 	record.LastHealthyAt = time.Time{}
 	if record.describeBlocker() == "" {

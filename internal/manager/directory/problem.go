@@ -16,7 +16,28 @@ func (e Entry) DescribeProblem(minLease time.Duration) string {
 	if e.Online && e.MaxLease/2 < minLease {
 		return fmt.Sprintf("its maximum lease is %v, and uploads need %v; raise --max-lease", e.MaxLease, 2*minLease)
 	}
+	if e.Online && e.LacksFill {
+		return "its release cannot take copies from other depots; upgrade it"
+	}
 	return e.blocker
+}
+
+// FindOldDepots sets [Entry.LacksFill] for each online depot for which lacksFill returns true. It asks only about
+// those whose heartbeats do not prove a later release, and once for each process, which it records in checked.
+func (d *Directory) FindOldDepots(checked map[exnode.DepotID]time.Time, lacksFill func(exnode.Depot) (bool, error)) {
+	for _, entry := range d.ListOnline() {
+		if entry.FileSystemID != 0 || checked[entry.ID].Equal(entry.StartedAt) {
+			continue
+		}
+		if isOld, err := lacksFill(entry.Depot); err == nil {
+			checked[entry.ID] = entry.StartedAt
+			d.mutex.Lock()
+			if record := d.records[entry.ID]; record != nil && record.StartedAt.Equal(entry.StartedAt) {
+				record.LacksFill = isOld
+			}
+			d.mutex.Unlock()
+		}
+	}
 }
 
 // Blocker is a finding of the managers that keeps a depot offline despite its heartbeats.

@@ -50,7 +50,7 @@ type copyOutcome struct {
 }
 
 func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, options depotclient.CallOptions) copyOutcome {
-	request := depotclient.FillRequest{Target: batch.target.Depot, Lease: batch.lease, Tag: reclaim.EncodeCopyTag(batch.lease), IdleTimeout: options.StallTimeout, CallOptions: options}
+	request := depotclient.FillRequest{Target: batch.target.Depot, Lease: batch.lease, Tag: reclaim.EncodeCopyTag(cmp.Or(batch.taggedLease, batch.lease)), IdleTimeout: options.StallTimeout, CallOptions: options}
 	for _, item := range batch.items {
 		request.Items = append(request.Items, depotclient.FillItem{Key: item.targetKey.WriteKey(), Length: item.extent.Length, Digest: item.extent.Digest, Sources: item.sources})
 	}

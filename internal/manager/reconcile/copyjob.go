@@ -32,6 +32,7 @@ type copyBatch struct {
 	trialSource *exnode.DepotID // see sourceTrial
 	// lease is short, so that a copy that is never confirmed does not hold its space for longer than a repair may take.
 	lease, repairWindow        time.Duration
+	taggedLease                time.Duration // replaces lease in the tag, unless it is zero
 	items                      []copyItem
 	cost, byteCount, maxLength int64
 	startedAt                  time.Time

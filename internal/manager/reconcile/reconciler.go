@@ -63,6 +63,7 @@ type Reconciler struct {
 	// commitSlots keeps the queue of the log short, in which users' commands wait too.
 	commitSlots *semaphore.Weighted
 	expedited   chan []catalog.ExtentID
+	abandoned   chan abandonedBatch // of ReplaceReplicas
 
 	// repairedAt is the Unix time in nanoseconds at which a round last had a repair that was advancing.
 	repairedAt atomic.Int64
@@ -86,6 +87,7 @@ func New(config Config) *Reconciler {
 	r := &Reconciler{
 		config:            config,
 		expedited:         make(chan []catalog.ExtentID, maxExpeditedLists),
+		abandoned:         make(chan abandonedBatch, maxAbandonedBatches),
 		commitSlots:       semaphore.NewWeighted(maxProposedCopies),
 		copiedBytes:       newCounter("depotfs_reconcile_copied_bytes_total", "Bytes of completed depot-to-depot copies."),
 		failedCopies:      newCounter("depotfs_reconcile_failed_copies_total", "Depot-to-depot copies that failed."),
@@ -105,6 +107,7 @@ func (r *Reconciler) IsRepairing() bool {
 
 // Run reconciles whenever this manager leads, until ctx ends.
 func (r *Reconciler) Run(ctx context.Context) {
+	defer wait.RunPeriodically(retryInterval, func() { r.freeAbandonedCopies(ctx) })()
 	for wait.Sleep(ctx, pollInterval) == nil {
 		if r.config.Catalog.IsLeader() {
 			r.runWhileLeader(ctx)

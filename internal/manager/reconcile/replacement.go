@@ -6,12 +6,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
+	"github.com/suvela/depotfs/internal/manager/reconcile/reclaim"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -35,11 +37,56 @@ func (r *Reconciler) ReplaceReplicas(ctx context.Context, extents []catalog.Exte
 			} else if confirmErr, commitErr := r.listCopies(finishCtx, finishCtx, batch, batch.items); confirmErr != nil || commitErr != nil ||
 				finishCtx.Err() != nil {
 				hasFailed.Store(true)
+				r.abandonBatch(batch)
 			}
 		})
 	}
 	copies.Wait()
 	return !hasFailed.Load()
+}
+
+// maxAbandonedBatches bounds the batches that await their cleanup. The copies of any further ones expire with their leases.
+const maxAbandonedBatches = 1024
+
+// abandonedBatch has copies that may have the longest lease, and that a command may list until the catalog's time is past validUntil.
+type abandonedBatch struct {
+	depot      catalog.Depot
+	ids        []exnode.AllocationID
+	validUntil catalog.Time
+	expiresAt  time.Time
+}
+
+func (r *Reconciler) abandonBatch(batch *copyBatch) {
+	view := r.config.Catalog.OpenLocalView()
+	defer view.Close()
+	abandoned := abandonedBatch{validUntil: view.Time().Add(batch.lease / 2), expiresAt: time.Now().Add(batch.target.MaxLease)}
+	abandoned.depot, _ = view.Depots().GetByID(batch.target.ID)
+	for _, item := range batch.items {
+		abandoned.ids = append(abandoned.ids, item.targetKey.AllocationID())
+	}
+	r.queueAbandoned(abandoned)
+}
+
+func (r *Reconciler) queueAbandoned(batch abandonedBatch) {
+	select {
+	case r.abandoned <- batch:
+	default:
+	}
+}
+
+// freeAbandonedCopies frees the unlisted copies of each batch whose commands are no longer valid. The others stay queued.
+func (r *Reconciler) freeAbandonedCopies(ctx context.Context) {
+	for range len(r.abandoned) {
+		batch, view := <-r.abandoned, r.config.Catalog.OpenLocalView()
+		isFinished := view.Time() > batch.validUntil
+		if view.Close(); isFinished {
+			_, err := reclaim.FreeIfUnlisted(ctx, r.config.Catalog, r.config.Depots, batch.depot, batch.ids)
+			isFinished = err == nil
+		}
+		if !isFinished && time.Now().Before(batch.expiresAt) {
+			r.queueAbandoned(batch)
+		}
+	}
 }
 
 func (r *Reconciler) planReplacements(ctx context.Context, extents []catalog.ExtentID, slowDepots []catalog.DepotNumber,
@@ -66,8 +113,8 @@ func (r *Reconciler) planReplacements(ctx context.Context, extents []catalog.Ext
 		}
 		batch := openBatches[target.ID]
 		if batch == nil || len(batch.items) == maxBatchItems || batch.byteCount+extent.Length > wire.MaxFillBytes {
-			// A copy with the longest lease never looks extended, so the leader, which does not know this batch, cannot reclaim it.
-			batch = &copyBatch{target: target, lease: target.MaxLease}
+			// A copy that is tagged with the longest lease never looks extended, so the leader, which does not know this batch, cannot reclaim it.
+			batch = &copyBatch{target: target, lease: view.Settings().GetUnlistedLease(), taggedLease: target.MaxLease}
 			openBatches[target.ID], batches = batch, append(batches, batch)
 		}
 		batch.items, batch.byteCount = append(batch.items, item), batch.byteCount+extent.Length

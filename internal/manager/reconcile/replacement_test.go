@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,4 +34,24 @@ func TestReplacementFailsWithoutATargetOrASource(t *testing.T) {
 		require.False(t, f.reconciler.ReplaceReplicas(t.Context(), []catalog.ExtentID{f.ListExtents(path)[0].ExtentID}, []catalog.DepotNumber{1}))
 		require.Len(t, f.ListExtents(path)[0].Replicas, replicaCount)
 	}
+}
+
+func TestReplacementCopiesThatWereNotListedAreFreedOnceNoCommandCanListThem(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 2, 1, 2, 3)
+	extents := f.ListExtents("/file")
+	replace := func(extent catalog.Extent) {
+		f.reconciler.ReplaceReplicas(t.Context(), []catalog.ExtentID{extent.ExtentID}, []catalog.DepotNumber{1})
+	}
+	replace(extents[0])
+	require.True(t, f.reconciler.commitSlots.TryAcquire(maxProposedCopies)) // so the next commit times out
+	replace(extents[1])
+
+	f.reconciler.freeAbandonedCopies(t.Context())
+	require.EqualValues(t, 2, f.Depots[4].GetStatus().AllocationCount)
+
+	f.Catalog.AdvanceTime(catalog.DefaultSettings.MinLease + time.Second)
+	f.reconciler.freeAbandonedCopies(t.Context())
+	require.EqualValues(t, 1, f.Depots[4].GetStatus().AllocationCount)
+	f.requireGoodCopies("/file", 3)
 }

@@ -2716,6 +2716,7 @@ type DepotRecord struct {
 	Forgotten      bool                   `protobuf:"varint,10,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	ForgottenEpoch uint64                 `protobuf:"varint,11,opt,name=forgotten_epoch,json=forgottenEpoch,proto3" json:"forgotten_epoch,omitempty"` // of the catalog
 	Absent         bool                   `protobuf:"varint,12,opt,name=absent,proto3" json:"absent,omitempty"`                                       // it has been silent for long, and is in no DepotSet
+	DrainReasons   uint32                 `protobuf:"varint,13,opt,name=drain_reasons,json=drainReasons,proto3" json:"drain_reasons,omitempty"`       // bits: 1 for a drain of its site, 2 of the depot, 4 for a retirement; zero if draining is older than format 6
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2797,6 +2798,13 @@ func (x *DepotRecord) GetAbsent() bool {
 		return x.Absent
 	}
 	return false
+}
+
+func (x *DepotRecord) GetDrainReasons() uint32 {
+	if x != nil {
+		return x.DrainReasons
+	}
+	return 0
 }
 
 type EntryRecord struct {
@@ -5276,7 +5284,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fReplicaAddition\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12!\n" +
-	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\xf6\x01\n" +
+	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\x9b\x02\n" +
 	"\vDepotRecord\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12&\n" +
 	"\x0fmax_lease_nanos\x18\x02 \x01(\x03R\rmaxLeaseNanos\x12\x1a\n" +
@@ -5285,7 +5293,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tforgotten\x18\n" +
 	" \x01(\bR\tforgotten\x12'\n" +
 	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\x12\x16\n" +
-	"\x06absent\x18\f \x01(\bR\x06absent\"\xfa\x04\n" +
+	"\x06absent\x18\f \x01(\bR\x06absent\x12#\n" +
+	"\rdrain_reasons\x18\r \x01(\rR\fdrainReasons\"\xfa\x04\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +

@@ -23,13 +23,25 @@ type Depot struct {
 	Number   core.DepotNumber
 	MaxLease time.Duration // L
 	Draining bool
-	NodeName string // in its certificate
+	// DrainReasons is zero unless the depot is draining, and also if it began to before format 6.
+	DrainReasons DrainReasons
+	NodeName     string // in its certificate
 	// Forgotten means that the depot is gone and lists no replica. Its row stays, so that its number is not reused.
 	Forgotten      bool
 	forgottenEpoch uint64
 	// Absent means that the depot has been silent for long, so that it does not count toward a quorum of the depots.
 	Absent bool
 }
+
+// DrainReasons is the set of requests that keep a depot draining.
+type DrainReasons uint32
+
+// The members of DrainReasons.
+const (
+	DrainOfSite DrainReasons = 1 << iota
+	DrainOfDepot
+	DrainForRetirement
+)
 
 // Encode converts the depot's identity to a message.
 func (d Depot) Encode() *pb.Depot {
@@ -40,7 +52,7 @@ func (d Depot) Encode() *pb.Depot {
 func (d Depot) EncodeRecord() *pb.DepotRecord {
 	return &pb.DepotRecord{
 		Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining, NodeName: d.NodeName,
-		Forgotten: d.Forgotten, ForgottenEpoch: d.forgottenEpoch, Absent: d.Absent,
+		Forgotten: d.Forgotten, ForgottenEpoch: d.forgottenEpoch, Absent: d.Absent, DrainReasons: uint32(d.DrainReasons),
 	}
 }
 
@@ -52,6 +64,7 @@ func DecodeDepotRecord(record *pb.DepotRecord) (Depot, error) {
 		Number:         core.DepotNumber(record.GetDepot().GetNumber()),
 		MaxLease:       time.Duration(record.GetMaxLeaseNanos()),
 		Draining:       record.GetDraining(),
+		DrainReasons:   DrainReasons(record.GetDrainReasons()),
 		NodeName:       record.GetNodeName(),
 		Forgotten:      record.GetForgotten(),
 		forgottenEpoch: record.GetForgottenEpoch(),
@@ -141,7 +154,7 @@ func (t *Transaction) RegisterDepots(command *pb.RegisterDepotsCommand) error {
 			return err
 		}
 		previous, known := t.depots.GetByID(depot.ID)
-		depot.Number, depot.Draining, depot.Absent = previous.Number, previous.Draining, previous.Absent
+		depot.Number, depot.Draining, depot.DrainReasons, depot.Absent = previous.Number, previous.Draining, previous.DrainReasons, previous.Absent
 		if !known {
 			depot.Number = core.DepotNumber(len(t.depots.rows) + 1)
 			if err := t.enrollUnknownDepot(depot); err != nil {

@@ -88,21 +88,30 @@ func (r *Reclaimer) FreeUnlisted(ctx context.Context, depot catalog.Depot) error
 	}
 	isRunning := r.config.ListRunningCopies(depot.ID)
 	ids = slices.DeleteFunc(ids, func(id exnode.AllocationID) bool { return isRunning[id] })
-	// The view is linearizable and follows the listing, so it has the command that listed each extended copy.
-	view, err := r.config.Catalog.OpenView(ctx)
+	freedCount, err := FreeIfUnlisted(ctx, r.config.Catalog, r.config.Depots, depot, ids)
+	if freedCount > 0 {
+		r.config.Logger.Info("freeing unlisted allocations to make room", "depot", depot.ID, "allocation_count", freedCount)
+	}
+	return err
+}
+
+// FreeIfUnlisted frees those of ids that source does not list on depot, unless it is held. No command may be able to list them later.
+func FreeIfUnlisted(ctx context.Context, source *catalog.Catalog, client *depotclient.Client, depot catalog.Depot, ids []exnode.AllocationID,
+) (unlistedCount int, _ error) {
+	// The view is linearizable, so it has every command that has listed one.
+	view, err := source.OpenView(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	isHeld, heldErr := view.IsHeld()
 	ids, err = view.SubtractListed(depot.Number, ids)
 	view.Close()
 	if err = cmp.Or(heldErr, err); err != nil || isHeld || len(ids) == 0 {
-		return err
+		return 0, err
 	}
-	r.config.Logger.Info("freeing unlisted allocations to make room", "depot", depot.ID, "allocation_count", len(ids))
 	ctx, cancel := context.WithTimeout(ctx, freeTimeout)
 	defer cancel()
-	return r.config.Depots.FreeAllocations(ctx, depot.Depot, ids)
+	return len(ids), client.FreeAllocations(ctx, depot.Depot, ids)
 }
 
 // listAllocations returns the IDs of the allocations on depot for which isSelected is true.
