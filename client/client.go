@@ -43,6 +43,7 @@ import (
 type Client struct {
 	config           Config // with defaults filled in
 	dialer           transport.Dialer
+	relays           *relaylist.Tracker
 	managers         *managerclient.Client
 	files            pbconnect.FileServiceClient
 	maintenance      pbconnect.MaintenanceServiceClient
@@ -71,8 +72,9 @@ func New(config Config) (*Client, error) {
 	config.Site = cmp.Or(config.Site, credentials.Identity.Site)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 
-	router := relaylist.NewRouter(config.CredentialsFile, config.Site, config.Managers)
-	c := &Client{config: config, dialer: config.newDialer(credentials, router, budget.Get().Connections/managerConnectionDivisor)}
+	relays := relaylist.NewTracker(config.CredentialsFile, config.Site, config.Managers)
+	router := relays.Router
+	c := &Client{config: config, relays: relays, dialer: config.newDialer(credentials, router, budget.Get().Connections/managerConnectionDivisor)}
 	c.managers = managerclient.New(c.dialer, config.Managers, config.Site, config.Timeout)
 	c.managers.FollowMembership(config.OnNewManagers)
 	c.depots = config.newDepotLinks(credentials, router)
@@ -80,6 +82,7 @@ func New(config Config) (*Client, error) {
 	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls))
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient, observeCalls)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
+	relays.Start(c.maintenance)
 	c.tasks = managerclient.NewService(c.managers, pbconnect.NewTaskServiceClient)
 	c.rules = managerclient.NewService(c.managers, pbconnect.NewRuleServiceClient)
 	c.uploadService = managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient, observeCalls)
@@ -105,6 +108,7 @@ func (c *Client) Close() error {
 	c.uploads.Close()
 	c.downloads.Close()
 	c.saveHints()
+	c.relays.Stop()
 	c.depots.Close()
 	c.managers.Close()
 	return nil

@@ -74,13 +74,11 @@ func (a *app) loadConfig() (client.Config, error) {
 
 // loadUpdatedConfig is like loadConfig, but first renews the configuration if that is due.
 func (a *app) loadUpdatedConfig(ctx context.Context) (client.Config, error) {
-	const updateTimeout = 2 * time.Second
 	config, err := a.loadConfig()
 	path, _ := a.findConfigPath() // loadConfig reports the same error
-	if err != nil || !access.IsUpdateDue(config, path) {
+	if err != nil || !access.UpdateClientConfig(ctx, config, path) {
 		return config, err
 	}
-	_, _ = access.RenewClientConfig(ctx, path, min(updateTimeout, config.Timeout)) // the stored one stays usable
 	return a.loadConfig()
 }
 

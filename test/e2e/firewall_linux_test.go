@@ -13,12 +13,15 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/internal/testutil/tunneltest"
+	"github.com/suvela/depotfs/internal/transfer/relaylist"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -179,6 +182,54 @@ func TestHostBehindAFirewall(t *testing.T) {
 		harness.WaitUntil(t, "the put is under way", func() bool { return c.ForTest(t).Run("stat", "/stalled/first").ExitCode == 0 })
 		forwarder.StallTunnels()
 		put.Wait().RequireExitCode(0)
+	})
+
+	t.Run("renews a login that is a day old through a silent proxy", func(t *testing.T) {
+		setFirewall(t, "192.0.2.0/28", "drop")
+		node := logInOnComputeNode(t, c, "renewed")
+		credentialsPath := strings.TrimSuffix(node.user.ConfigPath, ".json") + ".pem"
+		credentials := readFixtureFile(t, "", credentialsPath)
+		require.NoError(t, os.Chtimes(node.user.ConfigPath, time.Time{}, time.Now().AddDate(0, 0, -2)))
+		node.environment = []string{"HTTPS_PROXY=192.0.2.99:3128"}
+		node.newCommand("ls", "/").Run().RequireExitCode(0)
+		require.NotEqual(t, credentials, readFixtureFile(t, "", credentialsPath))
+	})
+
+	t.Run("connects to a host name whose first address drops packets", func(t *testing.T) {
+		setFirewall(t, "192.0.2.0/28", "drop")
+		node, hostsPath := logInOnComputeNode(t, c, "named"), t.TempDir()+"/hosts"
+		config, err := client.LoadConfig(node.user.ConfigPath)
+		require.NoError(t, err)
+		host, port, err := net.SplitHostPort(c.Managers()[0].Address)
+		require.NoError(t, err)
+		config.Managers, config.AutoUpdate = []client.Manager{{Address: "manager.test:" + port, Site: "site-04"}}, false
+		require.NoError(t, config.Save(node.user.ConfigPath))
+		require.NoError(t, os.Remove(strings.TrimSuffix(config.CredentialsFile, ".pem")+".relays"))
+		// Each of these would have its share of the timeout of a dial, but at least 2 s.
+		var hosts string
+		for number := 100; number < 108; number++ {
+			hosts += fmt.Sprintf("192.0.2.%d manager.test\n", number)
+		}
+		require.NoError(t, os.WriteFile(hostsPath, []byte(hosts+host+" manager.test\n"), 0o644))
+		runNetworkScript(t, "mount --bind "+hostsPath+" /etc/hosts")
+		defer runNetworkScript(t, "umount /etc/hosts")
+		node.newCommand("ls", "/").Run().RequireExitCode(0)
+	})
+
+	t.Run("learns the relays that its site has added", func(t *testing.T) {
+		setFirewall(t, computeSiteHost, "drop")
+		node, relays := logInOnComputeNode(t, c, "learner"), c.NodesAt("site-04")
+		stem := strings.TrimSuffix(node.user.ConfigPath, ".json")
+		require.NoError(t, relaylist.List{"site-04": {relays[0].Address}}.Save(stem+".pem"))
+		subscriber := node.newCommand("subscribe", "/learner", t.TempDir()).Start()
+		harness.WaitUntil(t, "the list has the other depot", func() bool {
+			return strings.Contains(string(readFixtureFile(t, "", stem+".relays")), relays[1].Address)
+		})
+		killCommand(t, subscriber)
+		c.Kill(relays[0])
+		node.newCommand("ls", "/").Run().RequireExitCode(0)
+		c.Start(relays[0])
+		c.WaitUntilReady()
 	})
 
 	t.Run("replaces a failed relay", func(t *testing.T) {

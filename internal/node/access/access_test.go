@@ -1,6 +1,7 @@
 package access
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -45,4 +46,21 @@ func TestManagersAreSavedOnlyInTheConfigOfTheirCluster(t *testing.T) {
 	}
 	require.Equal(t, stored, saveAndLoad(client.Manager{Address: "other-cluster.invalid:1"}))
 	require.Len(t, saveAndLoad(stored[0], client.Manager{Address: "second.invalid:1"}), 2)
+}
+
+func TestNewConfigKeepsTheCredentialsOfARenamedOne(t *testing.T) {
+	directory := t.TempDir()
+	saveConfig := func(bundle string) {
+		require.NoError(t, Membership{Bundle: []byte(bundle), Managers: []client.Manager{{Address: "manager.invalid:1"}}}.SaveClientConfig(directory+"/config.json"))
+	}
+	saveConfig("admin")
+	require.NoError(t, os.Rename(directory+"/config.json", directory+"/admin.json"))
+	saveConfig("member")
+	for name, expected := range map[string]string{"admin.json": "admin", "config.json": "member"} {
+		config, err := client.LoadConfig(directory + "/" + name)
+		require.NoError(t, err)
+		bundle, err := os.ReadFile(config.CredentialsFile)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(bundle))
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,7 @@ import (
 )
 
 // SaveClientConfig writes a client configuration to path, and its credentials beside it.
+// A new configuration replaces no credentials, because a renamed one may still refer to them.
 func (m Membership) SaveClientConfig(path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
@@ -33,10 +35,18 @@ func (m Membership) SaveClientConfig(path string) error {
 		return err
 	}
 	credentialsPath := strings.TrimSuffix(path, ".json") + ".pem"
+	for number := 2; hasEntry(credentialsPath) && !hasEntry(path); number++ {
+		credentialsPath = fmt.Sprintf("%s-%d.pem", strings.TrimSuffix(path, ".json"), number)
+	}
 	if err := errors.Join(atomicfile.WritePrivate(credentialsPath, m.Bundle), m.Relays.Save(credentialsPath)); err != nil {
 		return err
 	}
 	return client.Config{Managers: m.Managers, CredentialsFile: filepath.Base(credentialsPath), AutoUpdate: true}.Save(path)
+}
+
+func hasEntry(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 // RenewClientConfig replaces the credentials and the manager list of a client configuration.
@@ -75,12 +85,27 @@ func MayUpdate(config client.Config, path string) bool {
 	return config.AutoUpdate && unix.Stat(path, &file) == nil && int(file.Uid) == os.Geteuid()
 }
 
-// IsUpdateDue reports whether config, which was read from path, should be renewed automatically. A short manager
-// list dates from a cluster that was still being set up, and losing those managers would disconnect the client.
-func IsUpdateDue(config client.Config, path string) bool {
-	const updateInterval, minManagerCount = 24 * time.Hour, 3
+// UpdateClientConfig renews config, which was read from path, if that is due, and reports whether it did. The stored one stays usable otherwise.
+func UpdateClientConfig(ctx context.Context, config client.Config, path string) bool {
+	const (
+		updateInterval, retryInterval = 24 * time.Hour, time.Hour
+		updateTimeout                 = 10 * time.Second // allows for a relay or a silent proxy
+		// A short manager list dates from a cluster that was still being set up, and losing those managers would disconnect the client.
+		minManagerCount, shortListTimeout = 3, 2 * time.Second
+	)
 	file, err := os.Stat(path)
-	return err == nil && MayUpdate(config, path) && (len(config.Managers) < minManagerCount || clock.Wall().Sub(file.ModTime()) > updateInterval)
+	timeout := shortListTimeout
+	switch {
+	case err != nil || !MayUpdate(config, path):
+		return false
+	case clock.Wall().Sub(file.ModTime()) > updateInterval:
+		timeout = updateTimeout
+		_ = os.Chtimes(path, time.Time{}, clock.Wall().Add(retryInterval-updateInterval)) // a success rewrites the file
+	case len(config.Managers) >= minManagerCount:
+		return false
+	}
+	_, err = RenewClientConfig(ctx, path, min(timeout, config.Timeout))
+	return err == nil
 }
 
 // Connection is a principal's connection to the managers, for the calls that package client does not offer.
@@ -101,7 +126,7 @@ func Connect(config client.Config) (*Connection, error) {
 	}
 	c := &Connection{Dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
 	if !credentials.Identity.Role.IsNode() {
-		c.Dialer.Router = relaylist.NewRouter(config.CredentialsFile, cmp.Or(config.Site, credentials.Identity.Site), config.Managers)
+		c.Dialer.Router = relaylist.NewTracker(config.CredentialsFile, cmp.Or(config.Site, credentials.Identity.Site), config.Managers).Router
 	}
 	c.Managers = managerclient.New(c.Dialer, config.Managers, config.Site, config.Timeout)
 	c.Service = managerclient.NewService(c.Managers, pbconnect.NewAccessServiceClient)

@@ -27,7 +27,7 @@ const (
 
 // Routes describes the relays of a client's site. The zero value has none.
 type Routes struct {
-	// ListRelays returns addresses of depots at the site. It is called only if the host seems firewalled.
+	// ListRelays returns addresses of depots at the site. It is called for each dial while the host seems firewalled.
 	ListRelays func() []string
 	// RemoteManagers are the addresses of the managers at other sites.
 	RemoteManagers []string
@@ -83,6 +83,9 @@ func (r *Router) HasProxy(address string) bool { return r != nil && r.findProxy(
 // IsFirewalled reports whether direct connections to other sites seem to be dropped.
 func (r *Router) IsFirewalled() bool { return r.isDirectSilent.Load() && !r.hasDirectRoute.Load() }
 
+// HasDirectRoute reports whether a manager at another site has accepted a direct connection.
+func (r *Router) HasDirectRoute() bool { return r.hasDirectRoute.Load() }
+
 // SetFirewalled takes an earlier process's result of IsFirewalled, which saves the wait for direct connections.
 func (r *Router) SetFirewalled(isFirewalled bool) { r.isDirectSilent.Store(isFirewalled) }
 
@@ -122,26 +125,40 @@ func (d Dialer) dialDirectly(ctx context.Context, address string) (net.Conn, err
 	if d.Dial != nil {
 		return d.Dial(ctx, address)
 	}
-	conn, err := d.newNetDialer().DialContext(ctx, "tcp", address)
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	hosts, err := net.DefaultResolver.LookupHost(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := d.dialAnyHost(ctx, hosts, port)
 	if err == nil && d.Router != nil && slices.Contains(d.Router.routes.RemoteManagers, address) {
 		d.Router.hasDirectRoute.Store(true)
 	}
 	return conn, err
 }
 
+// dialAnyHost staggers the IP addresses of one name. A net.Dialer would wait seconds for one that drops packets.
+func (d Dialer) dialAnyHost(ctx context.Context, hosts []string, port string) (net.Conn, error) {
+	dialFirst := func(ctx context.Context) (net.Conn, error) {
+		return d.newNetDialer().DialContext(ctx, "tcp", net.JoinHostPort(hosts[0], port))
+	}
+	if len(hosts) == 1 {
+		return dialFirst(ctx)
+	}
+	return dialWithFallback(ctx, dialHedgeDelay, dialFirst, func(ctx context.Context, _ bool) (net.Conn, error) { return d.dialAnyHost(ctx, hosts[1:], port) })
+}
+
 // dialIfFirewalled uses the relays in rotation, so that a stalled one does not hold the connections to all managers.
 func (d Dialer) dialIfFirewalled(ctx context.Context, address string) (net.Conn, error) {
 	r := d.Router
-	r.firewallProbe.Do(func() {
-		if d.probeRemoteManagers(); !r.hasDirectRoute.Load() {
-			r.relays.Store(new(r.routes.ListRelays()))
-		}
-	})
-	if r.hasDirectRoute.Load() {
+	if r.firewallProbe.Do(d.probeRemoteManagers); r.hasDirectRoute.Load() {
 		return nil, errNoFallback
 	}
-	relays := *r.relays.Load()
-	if len(relays) == 0 || slices.Contains(relays, address) {
+	relays := r.routes.ListRelays()
+	if r.relays.Store(&relays); len(relays) == 0 || slices.Contains(relays, address) {
 		return nil, errNoFallback
 	}
 	firstIndex := r.tunnelCount.Add(1) % uint32(len(relays))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
-	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
@@ -30,13 +29,13 @@ func (l List) Save(credentialsPath string) error {
 	return jsonfile.Write(getPath(credentialsPath), storedList{formatVersion, l})
 }
 
-// NewRouter returns the router of a client at site. It has no relays while the list is missing or damaged.
-func NewRouter(credentialsPath string, site exnode.Site, managers []managerclient.Manager) *transport.Router {
-	return transport.NewRouter(transport.Routes{RemoteManagers: ListRemoteManagers(managers, site), ListRelays: func() []string {
-		var stored storedList
-		_ = jsonfile.ReadVersioned(getPath(credentialsPath), formatVersion, &stored) // the next renewal of the login replaces it
-		return stored.Sites[site]
-	}})
+// loadList returns an empty list if the file is missing or damaged. The next renewal of the login replaces it.
+func loadList(credentialsPath string) List {
+	var stored storedList
+	if jsonfile.ReadVersioned(getPath(credentialsPath), formatVersion, &stored) != nil || stored.Sites == nil {
+		return List{}
+	}
+	return stored.Sites
 }
 
 // ListRemoteManagers returns the addresses of the managers that are not at site.
