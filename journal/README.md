@@ -41,7 +41,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 |---|---|
 | Renew by sweeps, from every manager, without consensus | [renewal scheme](renewal-scheme.md), [lease evidence](lease-evidence.md), [heartbeats](heartbeats.md) |
 | Learn new leases from the log | [leases in the log](leases-in-the-log.md), [leases from the log](leases-from-the-log.md) |
-| Admit only what can be repaired, and purge only what is needed | [admission](admission.md), [purge accounting](purge-accounting.md) |
+| Admit only what can be repaired, and purge only what is needed | [admission](admission.md), [purge accounting](purge-accounting.md), [purge decision](purge-decision.md) |
 | Place freely, at distinct sites | [placement](placement.md), [background moves](background-moves.md) |
 | Reconcile every extent toward its policy | [reconciler](reconciler.md), [repair of small files](repair-of-small-files.md), [reconcile packages](reconcile-packages.md) |
 | Pace repair by its deadline, hedge slow copies, and let users give way | [repair pacing](repair-pacing.md), [hedged repair](hedged-repair.md), [late repair](late-repair.md) |

@@ -101,7 +101,8 @@ func (a *app) newDrainCommand() *cobra.Command {
 DEPOT is a name, an ID or an address from "depotfs depots".
 
 Each replica is copied before it is removed. The depots take no new replicas until
---cancel. Draining needs the admin role, and continues if the command is interrupted.`,
+--cancel, which for a SITE leaves out those that were drained or retired by themselves.
+Draining needs the admin role, and continues if the command is interrupted.`,
 		Example: "  depotfs drain site-04\n  depotfs drain --cancel site-04",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
