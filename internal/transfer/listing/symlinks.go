@@ -130,6 +130,9 @@ func (r Reader) listThroughSymlinks(ctx context.Context, root string, options Op
 			if err == nil {
 				entry.Path = ReplaceRoot(entry.Path, actualRoot, root)
 			}
+			if entry.OutputPath != "" && exnode.IsWithin(entry.OutputPath, actualRoot) {
+				entry.OutputPath = ReplaceRoot(entry.OutputPath, actualRoot, root)
+			}
 			if !isSkipped && !yield(entry, err) {
 				break
 			}

@@ -140,7 +140,11 @@ func (t *Transaction) AbortUploadsInto(root namespace.Entry) error {
 	for _, upload := range uploads {
 		isWithin, isAffected := exnode.IsWithin(upload.Root, root.Path), upload.IsTree() && whole.Marks[upload.ID] > 0
 		if upload.IsTree() && isWithin && !isAffected {
-			_, isAffected, err = t.GetEntry(upload.Root)
+			var uploadRoot namespace.Entry
+			uploadRoot, isAffected, err = t.GetEntry(upload.Root)
+			// An atomic upload that has published its root has only to close.
+			hasPublished := uploadRoot.Output.GetPublishedRevision() > upload.Generation && upload.Run == nil && upload.Shard == nil
+			isAffected = isAffected && (!hasPublished || t.PredatesFormat(6))
 		}
 		if isAffected {
 			err = t.AbortUpload(upload)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -94,6 +95,8 @@ type hop struct {
 	writeFailureCount, lateWriteCount int
 	writtenBytes                      int64
 	writeErr                          error
+	// activeReadCount counts the reads of the source that have not returned, as during a recall from tape. It needs no mutex.
+	activeReadCount atomic.Int32
 }
 
 type progressSample struct {

@@ -13,14 +13,16 @@ type bodyReader struct {
 	input   io.Reader
 	length  int64
 	outcome *outcome
+	hop     *hop
 	// padsOnError supplies zeros after an error, so that one unreadable file does not abort the
 	// request that it shares with others. Its allocations are freed, never registered.
 	padsOnError bool
 }
 
-// newBodyReaders returns one reader per extent. They must be read whole and in order, because
+// newBodyReaders returns one reader per extent of h. They must be read whole and in order, because
 // adjacent extents share one buffered input: a tiny extent then costs no system call.
-func newBodyReaders(extents []*Extent, outcomes []outcome) []bodyReader {
+func newBodyReaders(h *hop, outcomes []outcome) []bodyReader {
+	extents := h.extents
 	readers := make([]bodyReader, 0, len(extents))
 	for len(readers) < len(extents) {
 		run := takeAdjacent(extents[len(readers):])
@@ -31,7 +33,9 @@ func newBodyReaders(extents []*Extent, outcomes []outcome) []bodyReader {
 			input = bufio.NewReaderSize(input, int(min(runLength, exnode.BlockSize)))
 		}
 		for _, extent := range run {
-			readers = append(readers, bodyReader{input: input, length: extent.Length, outcome: &outcomes[len(readers)], padsOnError: len(extents) > 1})
+			readers = append(readers, bodyReader{
+				input: input, length: extent.Length, outcome: &outcomes[len(readers)], hop: h, padsOnError: len(extents) > 1,
+			})
 		}
 	}
 	return readers
@@ -54,7 +58,9 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	buffer = buffer[:min(int64(len(buffer)), remaining)]
 	if r.outcome.dataErr == nil {
-		if _, err := io.ReadFull(r.input, buffer); err != nil {
+		r.hop.activeReadCount.Add(1)
+		_, err := io.ReadFull(r.input, buffer)
+		if r.hop.activeReadCount.Add(-1); err != nil {
 			r.outcome.dataErr = wire.RejectEOF(err)
 		}
 	}

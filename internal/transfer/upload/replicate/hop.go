@@ -77,7 +77,7 @@ func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) f
 		h.isInDiskQueue = progress.IsDiskQueue
 		s.recordProgress(b, h, progress.ProcessedBytes)
 	}
-	bodies := newBodyReaders(h.extents, outcomes)
+	bodies := newBodyReaders(h, outcomes)
 	for index, extent := range h.extents {
 		key := h.replicas[index].Key.WriteKey()
 		request.Items = append(request.Items, depotclient.StoreItem{Key: key, Length: extent.Length, Body: &bodies[index], ExpectedDigest: extent.Digest})

@@ -26,8 +26,12 @@ func (s *Scheduler) checkIdleBatches(now time.Time) {
 	s.blockedErr = nil
 	isIdle := len(s.batches) > 0
 	for _, b := range s.batches {
-		s.cancelStalledFills(b, now)
-		isMoving := b.isHashing || slices.ContainsFunc(b.hops, func(h *hop) bool {
+		// The time that the source takes is no fault of the depots.
+		isReadingSource := b.isHashing || slices.ContainsFunc(b.hops, func(h *hop) bool { return h.activeReadCount.Load() > 0 })
+		if !isReadingSource {
+			s.cancelStalledFills(b, now)
+		}
+		isMoving := isReadingSource || slices.ContainsFunc(b.hops, func(h *hop) bool {
 			return (h.receivedBytes > 0 || b.lastErr == nil) && now.Sub(h.progressedAt) < link.BaseStallTimeout
 		})
 		isWaitingForStream := len(b.hops) == 0 && b.blockedErr == nil && !s.mayStore(b.byteCount) ||

@@ -111,7 +111,7 @@ func (s *Scheduler) writeRange(h *hop, written *rangeWrite, stream stream) {
 	defer written.cancel()
 	extent, length := h.extents[0], written.end-written.start
 	var result outcome
-	body := &bodyReader{input: io.NewSectionReader(extent.Data, extent.Offset+written.start, length), length: length, outcome: &result}
+	body := &bodyReader{input: io.NewSectionReader(extent.Data, extent.Offset+written.start, length), length: length, outcome: &result, hop: h}
 	err := s.config.Depots.Write(written.ctx, depotclient.WriteRequest{
 		Target: h.target.Depot, Key: h.replicas[0].Key.WriteKey(), Offset: written.start, Length: length, Body: body,
 		OnProgress: func(sentBytes int64) { stream.Advance(sentBytes) },
