@@ -263,3 +263,12 @@ def test_new_entries_obey_the_umask(run_url: str, umask: int, expected_modes: li
     with filesystem.open(f"{run_url}/streamed", "wb", block_size=2) as output:
         output.write(b"new")
     assert [entry["mode"] for entry in filesystem.ls(run_url, detail=True)] == expected_modes + expected_modes[1:] * 2
+
+
+def test_new_parents_of_a_downloaded_tree_obey_the_umask(run_url: str, tmp_path: Path) -> None:
+    filesystem = DepotFileSystem()
+    filesystem.pipe_file(f"{run_url}/tree/data", b"data")
+    os.umask(0o077)
+    filesystem.get(f"{run_url}/tree", str(tmp_path / "private/runs/42"), recursive=True)
+    assert [(tmp_path / name).stat().st_mode & 0o777 for name in ("private", "private/runs")] == [0o700, 0o700]
+    assert (tmp_path / "private/runs/42/data").read_bytes() == b"data"

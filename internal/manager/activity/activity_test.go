@@ -24,6 +24,7 @@ import (
 
 type logLine struct {
 	User, Action, Path, Destination string
+	Name, Site                      string
 	Files, Bytes                    int64
 	TrashedBytes                    int64 `json:"trashed_bytes"`
 	IsRetry                         bool  `json:"is_retry"`
@@ -189,4 +190,14 @@ func TestTrafficCoversEightDays(t *testing.T) {
 	}
 	requireTraffic(t, f, start.AddDate(0, 0, 16), 0, 1)
 	requireTraffic(t, f, start.AddDate(0, 0, 17), 0, 0)
+}
+
+func TestDrainAndManagerRemovalNameTheirNodes(t *testing.T) {
+	recorder := activity.NewRecorder()
+	admin := &pb.Caller{Name: "admin", Admin: true}
+	drain := &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-03"}}
+	openCatalog(t, recorder).MustPropose(t.Context(), &pb.Command{Caller: admin, Operation: &pb.Command_SetDraining{SetDraining: drain}})
+	recorder.RecordManagerRemoval(admin, "manager-05")
+	expected := []logLine{{User: "admin", Action: "set_draining", Site: "site-03"}, {User: "admin", Action: "remove_manager", Name: "manager-05"}}
+	require.Equal(t, expected, takeLines(t, recorder))
 }

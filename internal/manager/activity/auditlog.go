@@ -26,11 +26,11 @@ var (
 	// loggedFields are the fields of requests and results that a line shows. The others are cursors, conditions and secrets.
 	loggedFields = []protoreflect.Name{
 		"path", "destination", "bytes", "files", "entries", "recursive", "purge", "owner", "group", "users", "remove",
-		"name", "role", "site", "sites", "replicas", "quota_bytes", "draining",
+		"name", "role", "site", "sites", "replicas", "quota_bytes", "draining", "node_name",
 		"id", "kind", "includes", "excludes", "lifetime_nanos", "retention_nanos", "min_replicas",
 	}
 	// embeddedFields hold messages with more such fields.
-	embeddedFields = []protoreflect.Name{"request", "change", "grant", "scope"}
+	embeddedFields = []protoreflect.Name{"request", "change", "grant", "scope", "depots"}
 )
 
 // RecordCommand is [catalog.StoreConfig.OnOwnCommand]. It logs the changes that users ask for, and whatever fills the trash.
@@ -57,6 +57,10 @@ func (r *Recorder) RecordCommand(applied catalog.AppliedCommand) {
 			mode = fmt.Appendf(mode, "-%03o+%03o", change.GetClearBits(), change.GetSetBits()|change.GetSearchBits())
 		}
 		attributes = append(attributes, slog.String("mode", string(mode)))
+	case *pb.Command_SetDraining:
+		if id := request.SetDraining.GetDepots().GetDepotId(); len(id) > 0 {
+			attributes = append(attributes, formatText("depot_id", fmt.Sprintf("%x", id)))
+		}
 	case *pb.Command_RevokePrincipal:
 		attributes = append(attributes, formatText("revoked_device", request.RevokePrincipal.GetDevice()))
 	}
@@ -74,6 +78,11 @@ func (r *Recorder) RecordCommand(applied catalog.AppliedCommand) {
 		attributes = append(attributes, slog.Int64("trashed_bytes", applied.TrashedBytes))
 	}
 	r.queueLine(command.GetCaller(), string(operation.Name()), append(attributes, slog.Uint64("revision", applied.Result.GetRevision()))...)
+}
+
+// RecordManagerRemoval logs the one change that is no command of the catalog.
+func (r *Recorder) RecordManagerRemoval(caller *pb.Caller, name string) {
+	r.queueLine(caller, "remove_manager", formatText("name", name))
 }
 
 // recordExpiries writes one line for each directory. The common ancestor of a whole batch, which spans users, would name none of them.

@@ -60,7 +60,7 @@ func TestUploadHasNoRightsBelowAPrivateDirectory(t *testing.T) {
 		owner, root string
 		expected    bool
 	}{{"bob", "/private/new", false}, {"bob", "/private", false}, {"bob", "/new/run", true}, {"alice", "/private/new", true}} {
-		mayWrite, err := view.MayOwnerWriteRoot(catalog.Upload{Owner: test.owner, Root: test.root})
+		mayWrite, err := view.MayOwnerWriteRoot(catalog.Upload{Owner: test.owner, Root: test.root}, "/")
 		require.NoError(t, err)
 		require.Equal(t, test.expected, mayWrite, test)
 	}

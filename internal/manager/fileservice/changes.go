@@ -126,7 +126,7 @@ func (f *changeFeed) countUploads() error {
 		if !hasMark[upload.ID] {
 			mayAdd, err := f.mayAddWithoutMark(upload, exists, root.GetOutputPath() != "")
 			if mayAdd && err == nil {
-				mayAdd, err = f.view.MayOwnerWriteRoot(upload)
+				mayAdd, err = f.view.MayOwnerWriteRoot(upload, f.root)
 			}
 			if err != nil {
 				return err

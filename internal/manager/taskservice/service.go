@@ -110,7 +110,7 @@ func (s Service) ListTasks(ctx context.Context, request *pb.ListTasksRequest) (*
 	return response, err
 }
 
-// redactTask clears the names in a task that the caller of access may not see. The owner has supplied or may list all of them.
+// redactTask clears the names and sizes in a task that the caller of access may not see. The owner has supplied or may list all of them.
 func redactTask(access *catalog.Access, task *pb.TaskRecord) error {
 	if task == nil {
 		return nil
@@ -125,8 +125,13 @@ func redactTask(access *catalog.Access, task *pb.TaskRecord) error {
 		progress.WaitReason = "waiting for space, sites or quota"
 	}
 	isVisible, err := access.MaySeePath(string(task.GetPath()), "/")
+	isListable, listErr := access.MayListTree(string(task.GetPath()))
 	if entry, found, _ := access.GetEntry(string(task.GetPath())); !isVisible || !found || !access.MayRead(entry) {
-		task.Path, task.Checked, task.Applied = nil, nil, nil
+		task.Path = nil
 	}
-	return err
+	if !isVisible || !isListable {
+		task.Checked, task.Applied = nil, nil
+		progress.TotalBytes, progress.RemainingBytes, progress.BytesPerSecond = 0, 0, 0
+	}
+	return cmp.Or(err, listErr)
 }

@@ -159,3 +159,22 @@ func TestRefusalOfAWaitingTaskNamesNoFileToOthers(t *testing.T) {
 		require.Equal(t, isPathShown, strings.Contains(task.GetProgress().GetWaitReason(), "/run/private"), user)
 	}
 }
+
+func TestSizesOfATaskNeedTheRightToListItsTree(t *testing.T) {
+	f := startFixture(t, 1<<20)
+	isSizeShown := func(user string) bool {
+		task := &pb.TaskRecord{Owner: "mira", Path: []byte("/public"), Checked: &pb.TaskTotals{Bytes: 1}, Progress: &pb.TaskProgress{TotalBytes: 1}}
+		require.NoError(t, redactTask(f.Catalog.GetView().NewAccess(&pb.Caller{Name: user}), task))
+		require.Equal(t, task.GetChecked().GetBytes(), task.GetProgress().GetTotalBytes())
+		return task.GetChecked() != nil
+	}
+	makeDirectory := func(path string, mode uint32) {
+		request := &pb.MakeDirectoryRequest{Path: []byte(path), Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: mode}}
+		f.Catalog.MustPropose(catalogtest.WithUser(t.Context(), "mira"), &pb.Command{Operation: &pb.Command_MakeDirectory{MakeDirectory: request}})
+	}
+	makeDirectory("/public", 0o755)
+	require.True(t, isSizeShown("noor"))
+	makeDirectory("/public/private", 0o700)
+	makeDirectory("/public/private/data", 0o755)
+	require.Equal(t, []bool{true, false}, []bool{isSizeShown("mira"), isSizeShown("noor")})
+}

@@ -24,7 +24,7 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 		run, runErr := view.DescribeAttempt(upload)
 		info.Run, info.Shard, err = run, upload.Shard, cmp.Or(err, uploadErr, runErr)
 	}
-	return response, cmp.Or(err, view.TruncateHiddenRoots(access, response.GetUploads(), string(request.GetPath())))
+	return response, cmp.Or(err, view.RedactUploadSizes(access, response.GetUploads()), view.TruncateHiddenRoots(access, response.GetUploads(), string(request.GetPath())))
 }
 
 // AbortUploads ends the uploads to a tree, and clears its marks.
@@ -35,5 +35,6 @@ func (s *Service) AbortUploads(ctx context.Context, request *pb.AbortUploadsRequ
 	}
 	view := s.catalog.OpenLocalView()
 	defer view.Close()
-	return result.GetAbortUploads(), view.TruncateHiddenRoots(view.NewAccess(catalog.GetCaller(ctx)), result.GetAbortUploads().GetUploads(), string(request.GetPath()))
+	access, uploads := view.NewAccess(catalog.GetCaller(ctx)), result.GetAbortUploads().GetUploads()
+	return result.GetAbortUploads(), cmp.Or(view.RedactUploadSizes(access, uploads), view.TruncateHiddenRoots(access, uploads, string(request.GetPath())))
 }

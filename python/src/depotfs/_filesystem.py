@@ -477,6 +477,8 @@ class DepotFileSystem(AsyncFileSystem):
         trees = [pair for pair in pairs if (recursive or len(pairs) > 1) and pair.maxdepth != 0]
         await self._transfer_entries(get_entry, list_parents(pairs))
         await self._transfer_entries(get_entry, [*set(pairs).difference(trees)], callback)
+        for parent in {os.path.dirname(tree.destination) for tree in trees}:  # the agent may have another umask
+            await run_in_thread(bind(os.makedirs, parent, exist_ok=True))
         await self._transfer_trees("get", trees, callback, follow_local_links=follow_local_links, inplace=inplace)
 
     async def _get_file(

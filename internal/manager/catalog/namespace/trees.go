@@ -135,3 +135,14 @@ func (r *Reader) GetLastReadDay(entry Entry) (exnode.Day, error) {
 	}
 	return max(day, exnode.GetDay(entry.ArrivalTimeUnixNanos), cmp.Or(r.FirstReadDay, exnode.GetDay(clock.Wall().UnixNano()))), nil
 }
+
+// MayListTree reports whether the caller may list each directory that holds an entry at or below a canonical path, and so may know its size.
+func (a *Access) MayListTree(path string) (bool, error) {
+	root, found, err := a.GetEntry(cmp.Or(path, core.RootPath)) // an upload whose marks have all been removed has no path
+	if !found || !a.MayRead(root) {
+		return false, core.IgnoreRefusal(err)
+	}
+	totals, err := a.Reader.CountTree(root)
+	listable, listErr := a.countListableEntry(root)
+	return listable == totals, cmp.Or(err, listErr)
+}

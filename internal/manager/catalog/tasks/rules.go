@@ -224,8 +224,12 @@ func (r *Reader) ListRules(caller *pb.Caller) (infos []*pb.RuleInfo, _ error) {
 	for _, listed := range r.Rules {
 		if listed.GetOwner() != "" && access.IsOwner(listed.GetOwner()) {
 			info, err := r.describeRule(listed)
-			if err != nil {
+			_, _, refusal := r.NewAccess(listed.getOwner()).GetEntry(listed.path)
+			if err := cmp.Or(err, core.IgnoreRefusal(refusal)); err != nil {
 				return nil, err
+			} else if refusal != nil { // the recorded gaps would tell what is saved behind that directory
+				info.Gaps, info.IsScanning = []*pb.RuleGap{{Reason: pb.RuleGap_REASON_PERMISSION, Entries: 1, FirstPath: []byte(listed.path)}}, false
+				_, info.Gaps[0].Message = core.EncodeRejection(refusal)
 			}
 			infos = append(infos, info)
 		}

@@ -3,6 +3,7 @@ package trees
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -25,11 +26,22 @@ func (t *Transaction) ChangeAccess(request *pb.ChangeAccessRequest) (*pb.ChangeA
 	if err := cmp.Or(err, t.checkAccessChange(request)); err != nil {
 		return nil, err
 	}
+	stagedRoots, err := t.listStagedVersions(root) // a walk passes those of its descendants that are staged below root
+	if err != nil {
+		return nil, err
+	}
+	changeAccess := func(entry namespace.Entry) error {
+		updated, err := t.changeEntryAccess(entry, request)
+		if err != nil {
+			return err
+		}
+		return t.changeStagedAccess(stagedRoots, strings.TrimPrefix(entry.Path[len(root.Path):], "/"), updated, request)
+	}
 	if !request.GetRecursive() {
 		if root.Path == core.RootPath {
 			return nil, core.Reject(connect.CodeInvalidArgument, "the owner and mode of the root directory are fixed")
 		}
-		return &pb.ChangeAccessResponse{Entries: 1}, t.changeEntryAccess(root, request)
+		return &pb.ChangeAccessResponse{Entries: 1}, changeAccess(root)
 	}
 	mayList := func(directory namespace.Entry) (bool, error) { return t.Access.MayRead(directory), nil }
 	response := &pb.ChangeAccessResponse{}
@@ -37,11 +49,11 @@ func (t *Transaction) ChangeAccess(request *pb.ChangeAccessRequest) (*pb.ChangeA
 		if err != nil {
 			return nil, err
 		}
-		if response.GetEntries()+response.GetRefusedEntries() == core.BatchLimit {
+		if response.GetEntries()+response.GetRefusedEntries() == int64(max(1, core.BatchLimit/(1+len(stagedRoots)))) {
 			response.NextCursor = []byte(entry.SortKey())
 			return response, nil
 		}
-		switch err := t.changeEntryAccess(entry, request); {
+		switch err := changeAccess(entry); {
 		case err == nil:
 			response.Entries++
 		case connect.CodeOf(err) != connect.CodePermissionDenied:
@@ -80,10 +92,10 @@ func (t *Transaction) checkAccessChange(request *pb.ChangeAccessRequest) error {
 		"%s may not give %q to the group %q without being a member", t.Caller.GetName(), request.GetPath(), group))
 }
 
-// changeEntryAccess writes nothing if it fails with CodePermissionDenied.
-func (t *Transaction) changeEntryAccess(entry namespace.Entry, request *pb.ChangeAccessRequest) error {
+// changeEntryAccess returns the changed entry. It writes nothing if it fails with CodePermissionDenied.
+func (t *Transaction) changeEntryAccess(entry namespace.Entry, request *pb.ChangeAccessRequest) (namespace.Entry, error) {
 	if err := t.Access.Check(namespace.RightOwn, entry); err != nil {
-		return err
+		return entry, err
 	}
 	updated := entry
 	updated.Owner, updated.Attributes = cmp.Or(request.GetOwner(), entry.Owner), proto.CloneOf(entry.Attributes)
@@ -100,11 +112,16 @@ func (t *Transaction) changeEntryAccess(entry namespace.Entry, request *pb.Chang
 		if updated.ModeSentBy != entry.ModeSentBy || entry.HasProvisionalGroup {
 			t.SetEntryRow(updated) // readers see no change
 		}
-		return nil
+		return updated, nil
 	}
 	if err := t.Access.CheckNotShared(entry, "change the owner, group or mode of"); err != nil {
-		return err
+		return entry, err
 	}
+	return updated, t.writeAccessChange(entry, updated)
+}
+
+// writeAccessChange replaces entry by updated, which has another protection.
+func (t *Transaction) writeAccessChange(entry, updated namespace.Entry) error {
 	if entry.IsFile() {
 		content, err := t.RequireContent(entry.Content)
 		if err != nil {

@@ -84,16 +84,17 @@ func (r *Reader) describeMark(mark pending.Mark) (*pb.UploadInfo, error) {
 	return info, err
 }
 
-// MayOwnerWriteRoot reports whether an upload's owner may write to its root, or to the nearest directory above if that is none.
-func (r *Reader) MayOwnerWriteRoot(upload pending.Upload) (bool, error) {
+// MayOwnerWriteRoot reports whether an upload's owner may write to the deeper of its root and treePath, which must
+// lie one within the other, or to the nearest directory above if that does not exist.
+func (r *Reader) MayOwnerWriteRoot(upload pending.Upload, treePath string) (bool, error) {
 	access, err := r.NewUserAccess(upload.Owner)
 	if err != nil {
 		return false, err
 	}
-	for path := upload.Root; ; path, _ = core.SplitPath(path) {
+	for path := max(upload.Root, treePath); ; path, _ = core.SplitPath(path) {
 		entry, found, err := access.GetEntry(path)
-		if mayWrite := found && access.MayWrite(entry); err != nil || mayWrite || entry.IsDirectory() {
-			return mayWrite, core.IgnoreRefusal(err)
+		if err != nil || found {
+			return found && (access.MayWrite(entry) || !entry.IsDirectory() && access.Permits(namespace.RightUnlink, entry)), core.IgnoreRefusal(err)
 		}
 	}
 }
@@ -110,6 +111,20 @@ func (r *Reader) TruncateHiddenRoots(access *namespace.Access, uploads []*pb.Upl
 			}
 			parentPath, _ := core.SplitPath(string(upload.GetRoot()))
 			upload.Root = []byte(parentPath)
+		}
+	}
+	return nil
+}
+
+// RedactUploadSizes clears the sizes of other users' uploads, unless the caller may list all that they have saved so far.
+func (*Reader) RedactUploadSizes(access *namespace.Access, uploads []*pb.UploadInfo) error {
+	for _, upload := range uploads {
+		if access.IsOwner(upload.GetOwner()) {
+			continue
+		} else if isListable, err := access.MayListTree(string(upload.GetRoot())); err != nil {
+			return err
+		} else if !isListable {
+			upload.RemainingBytes, upload.RegisteredBytes, upload.Progress = 0, 0, nil
 		}
 	}
 	return nil

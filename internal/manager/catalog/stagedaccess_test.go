@@ -1,0 +1,82 @@
+package catalog_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func (s session) chmodPath(path string, mode uint32, isRecursive bool) {
+	s.t.Helper()
+	require.NoError(s.t, s.changeAccess(&pb.ChangeAccessRequest{Path: []byte(path), ModeChanges: newModeAssignment(mode), Recursive: isRecursive}))
+}
+
+// isReadableBy reports whether user may read the entry at path, which must exist.
+func (s session) isReadableBy(user, path string) bool {
+	return s.GetView().NewAccess(&pb.Caller{Name: user}).MayRead(s.getEntry(path))
+}
+
+func TestChmodAndChownReachAFileOutputThatIsSavedAgain(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	s.addGroup("flash", "alice")
+	p := s.startWatch("disk", "job", 0, 0)
+	staged, seal := p.getStagedPath("/run/chk"), p.stage("/run/other", "data=1")
+	seal.EntryCount = 1
+	p.mustSaveFile(newTextUpdate(staged, "first"))
+	p.requireSeal(published, "/run/chk", seal)
+	p.mustSaveFile(newTextUpdate(staged, "half"))
+
+	require.NoError(t, p.changeAccess(&pb.ChangeAccessRequest{Path: []byte("/run/chk"), Group: new("flash"), ModeChanges: newModeAssignment(0o640)}))
+	require.False(t, p.isReadableBy("bob", staged))
+	p.mustSaveFile(newTextUpdate(staged, "second"))
+	p.requireSeal(published, "/run/chk", seal)
+	output := p.getEntry("/run/chk")
+	require.Equal(t, []any{"second", "flash", uint32(0o640)}, []any{getText(output), output.Group, output.Attributes.GetMode()})
+}
+
+func TestChmodReachesAStagedDirectory(t *testing.T) {
+	t.Parallel()
+	for name, chmod := range map[string]func(publisher){
+		"output":    func(p publisher) { p.chmodPath("/run/plt", 0o700, false) },
+		"file":      func(p publisher) { p.chmodPath("/run/plt/data", 0o600, false) },
+		"recursive": func(p publisher) { p.chmodPath("/run/plt", 0o711, true) },
+		"moved away": func(p publisher) {
+			p.chmodPath("/run/plt", 0o700, false)
+			require.NoError(p.t, p.moveTree("/run/plt", "/run/old"))
+		},
+	} {
+		for _, finalPath := range []string{"/run/plt", "/run/.plt.~incomplete~"} {
+			t.Run(name+finalPath, func(t *testing.T) {
+				p := startSession(t).startWatch("disk", "job", 0, 0)
+				p.publish("/run/plt", "data=1")
+				p.stage("/run/plt", "data=2")
+				require.True(t, p.isReadableBy("bob", p.getStagedPath("/run/plt")+"/data"))
+				chmod(p)
+				require.False(t, p.isReadableBy("bob", p.getStagedPath("/run/plt")+"/data"))
+				if seal := p.stage("/run/plt", "data=3"); finalPath == "/run/plt" {
+					p.requireSeal(published, finalPath, seal)
+				} else {
+					require.NoError(t, p.abortRun("/run"))
+				}
+				require.False(t, p.isReadableBy("bob", finalPath+"/data"))
+			})
+		}
+	}
+}
+
+func TestChmodOpensOnlyTheStagedEntriesThatAChmodHasClosed(t *testing.T) {
+	t.Parallel()
+	p := startSession(t).startWatch("disk", "job", 0, 0)
+	p.publish("/run/plt", "closed=1", "private=1")
+	staged := p.getStagedPath("/run/plt")
+	p.stage("/run/plt", "closed=2")
+	private := newTextUpdate(staged+"/private", "2")
+	private.Commit.Attributes.Mode = 0o600
+	p.mustSaveFile(private)
+	p.chmodPath("/run/plt/closed", 0o600, false)
+	p.chmodPath("/run/plt", 0o755, true)
+	require.Equal(t, []bool{true, false}, []bool{p.isReadableBy("bob", staged+"/closed"), p.isReadableBy("bob", staged+"/private")})
+}
