@@ -64,6 +64,7 @@ type ManagerStatus struct {
 
 	isDigestUnconfirmed bool
 	activationWait      string
+	silentDepots        string
 }
 
 // RenewalStatus tells whether leases are being renewed.
@@ -163,7 +164,7 @@ func (m *ManagerStatus) applyReply(reply survey.Reply) {
 	case status.GetLeader() == m.Name:
 		m.Role = RoleLeader
 	}
-	m.isDigestUnconfirmed = health.GetIsDigestUnconfirmed()
+	m.isDigestUnconfirmed, m.silentDepots = health.GetIsDigestUnconfirmed(), health.GetSilentDepots()
 	if (m.isDigestUnconfirmed || health.GetIsCatalogUnusable()) && m.State == ManagerReady {
 		m.State = ManagerRecovering
 	}

@@ -69,6 +69,9 @@ func (g ManagerGroup) ListProblems() []Problem {
 	for _, manager := range g.Managers {
 		manager.addProblems(&problems, g.HasLeader)
 	}
+	if index := slices.IndexFunc(g.Managers, func(manager ManagerStatus) bool { return manager.Role == RoleLeader }); index >= 0 && g.Managers[index].silentDepots != "" {
+		problems.addProblem(CheckDepots, `Find the silent depots with "depotfs depots".`, "%s", g.Managers[index].silentDepots)
+	}
 	if renewal := g.Renewal; renewal.RenewedDepots < renewal.LeasedDepots {
 		problems.addProblem(CheckLeases, `Find them with "depotfs depots", and let a manager reach them before their leases end.`,
 			"no manager that answers is renewing the leases on %d of %d depots", renewal.LeasedDepots-renewal.RenewedDepots, renewal.LeasedDepots)
@@ -200,6 +203,10 @@ func (s ClusterStatus) ListProblems() []Problem {
 	if s.Held {
 		problems.addProblem(CheckRoom, `Check "depotfs catalog inventory", then run "depotfs catalog release".`,
 			"the catalog was restored or recovered, and frees no space")
+	}
+	if s.HasUnconfirmedModes {
+		problems.addProblem(CheckFiles, `Have each user repeat their latest chmod and chown commands, and run "depotfs catalog confirm-modes". An admin may add --all.`,
+			"the catalog was restored or recovered, and the entries of some users still admit nobody else")
 	}
 	return problems
 }

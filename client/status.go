@@ -42,8 +42,10 @@ type ClusterStatus struct {
 	DamageIsPartial bool          `json:"damage_is_partial"`
 	Repair          RepairStatus  `json:"-"`
 
-	Held         bool  `json:"held"`          // the catalog was restored or recovered, and frees no space until an admin releases it
-	LapsedLeases int64 `json:"lapsed_leases"` // replicas ever lost to an expired lease
+	Held bool `json:"held"` // the catalog was restored or recovered, and frees no space until an admin releases it
+	// HasUnconfirmedModes means that, since then, some user's entries admit nobody else.
+	HasUnconfirmedModes bool  `json:"has_unconfirmed_modes"`
+	LapsedLeases        int64 `json:"lapsed_leases"` // replicas ever lost to an expired lease
 	// MinLeaseRemaining is how long every replica on an online depot would last
 	// if all managers stopped. It is zero if no lease is known.
 	MinLeaseRemaining time.Duration `json:"-"`
@@ -126,6 +128,7 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		DamageIsPartial:        response.GetDamageIsPartial(),
 		Repair:                 decodeRepairStatus(response.GetRepair()),
 		Held:                   response.GetHeld(),
+		HasUnconfirmedModes:    response.GetHasUnconfirmedModes(),
 		LapsedLeases:           response.GetLapsedLeases(),
 		MinLeaseRemaining:      time.Duration(response.GetMinLeaseRemainingNanos()),
 		Stale:                  err != nil,

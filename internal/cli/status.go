@@ -118,6 +118,9 @@ func (a *app) printStatus(status client.ClusterStatus, group client.ManagerGroup
 	if status.Held {
 		addRow("Warning:", `the catalog was restored or recovered; no space is freed until "depotfs catalog release"`)
 	}
+	if status.HasUnconfirmedModes {
+		addRow("Warning:", `the entries of some users admit nobody else until they run "depotfs catalog confirm-modes"`)
+	}
 	if status.UnusableDepots > 0 {
 		addRow("Warning:", `%s cannot take uploads; "depotfs depots" says why`, terminal.FormatCount(status.UnusableDepots, "running depot"))
 	}

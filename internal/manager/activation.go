@@ -192,6 +192,11 @@ func (a *activation) startEpoch(config Config, stored *storage) error {
 	if err := consensus.StartEpoch(config.buildConsensusConfig(stored.files, store, nil), a.Rebuild); err != nil {
 		return err
 	}
+	if stored.staged.isRestore() {
+		if err := store.RecordRestoredBackup(); err != nil {
+			return err
+		}
+	}
 	revocations, err := store.CompleteActivation(config.newRevocationCommand(a.revokedNames), a.absentDepotNumbers...)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -35,6 +36,9 @@ func (m *manager) describeHealth() *pb.ManagerHealth {
 	}
 	health.IsDigestUnconfirmed = m.store.CheckDigestConfirmed() != nil
 	health.ActivationWait, health.IsCatalogUnusable = m.describeActivationWait(), m.checkCatalogUsable() != nil
+	if err, isRefusal := errors.AsType[*connect.Error](m.quorum.Check(time.Now())); isRefusal {
+		health.SilentDepots = err.Message()
+	}
 	if renewal.RenewedDepotCount > 0 {
 		health.MinLeaseRemainingNanos = new(int64(renewal.MinLeaseRemaining))
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/manager/taskservice"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -52,7 +53,7 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, transport.RefuseIf(handler, m.checkServable))
 	}
 	fileService := &fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Activity: m.activity, Stopping: stopping}
-	mountForUsers(pbconnect.NewFileServiceHandler(fileService, batched))
+	mountForUsers(pbconnect.NewFileServiceHandler(followerCheck{fileService}, batched))
 	for removedProcedure, use := range map[string]string{
 		pbconnect.FileServiceName + "/ListChanges":             "get --follow",
 		pbconnect.MaintenanceServiceName + "/ChangePolicy":     "augment and trim",
@@ -100,6 +101,16 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	mountForAnyone("GET /readyz", http.HandlerFunc(m.serveReadiness))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	return mux
+}
+
+// followerCheck refuses the followers and subscriptions of releases that take .NAME.~incomplete~ for an output.
+type followerCheck struct{ *fileservice.Service }
+
+func (c followerCheck) PollChanges(ctx context.Context, request *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
+	if request.GetWaitNanos() > 0 && !request.GetIncludeStaged() {
+		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("this client is too old for get --follow and subscribe; upgrade it to the managers' release"))
+	}
+	return c.Service.PollChanges(ctx, request)
 }
 
 // trackRequests lets Run wait for the handlers before it closes the catalog,

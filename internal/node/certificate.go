@@ -14,9 +14,16 @@ import (
 
 const (
 	certificateCheckInterval = time.Hour
+	certificateRetryInterval = 5 * time.Minute
 	// A manager checks often, because a certificate that it signed while its clock was wrong is invalid once that is corrected.
 	managerCertificateCheckInterval = 5 * time.Second
 )
+
+// isRenewalDue also holds if the certificate lacks the host of address, which clients such as Prometheus verify.
+func isRenewalDue(credentials *identity.Credentials, address string) bool {
+	host, err := identity.ParseHost(address)
+	return access.IsRenewalDue(credentials) || err == nil && credentials.Certificate().Leaf.VerifyHostname(host) != nil
+}
 
 // reissueCertificate signs a manager's own certificate again if that is due. It needs no network, so the certificate may have expired.
 func (d Directory) reissueCertificate(credentials *identity.Credentials, address string) error {
@@ -54,7 +61,9 @@ func (d Directory) replaceCertificate(credentials *identity.Credentials, renewed
 func (n *runningNode) keepCertificateValid(ctx context.Context) {
 	for {
 		interval := certificateCheckInterval
-		if n.updateCertificate(ctx) == nil && n.config.Role == identity.RoleManager {
+		if n.updateCertificate(ctx) != nil {
+			interval = certificateRetryInterval
+		} else if n.config.Role == identity.RoleManager {
 			interval = managerCertificateCheckInterval
 		}
 		if wait.Sleep(ctx, interval) != nil {
@@ -69,7 +78,7 @@ func (n *runningNode) updateCertificate(ctx context.Context) (err error) {
 	expiry := credentials.Certificate().Leaf.NotAfter
 	if n.config.Role == identity.RoleManager {
 		err = n.directory.reissueCertificate(credentials, n.config.Address)
-	} else if access.IsRenewalDue(credentials) {
+	} else if isRenewalDue(credentials, n.config.Address) {
 		err = n.renewCertificate(ctx)
 	}
 	if newExpiry := credentials.Certificate().Leaf.NotAfter; !newExpiry.Equal(expiry) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/manager"
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -26,14 +27,17 @@ func (n *runningNode) runManager(ctx context.Context) error {
 	}
 	config := n.directory.buildManagerConfig(n.config, n.dialer)
 	config.Listener, config.Authority = n.listener, authority
-	if err := manager.Run(ctx, config); !errors.Is(err, manager.ErrActivated) {
-		return err
+	for {
+		if err := manager.Run(ctx, config); errors.Is(err, consensus.ErrLogDiscarded) {
+			n.logger.Warn("restarting to copy the catalog from the other managers", "error", err)
+		} else if !errors.Is(err, manager.ErrActivated) {
+			return err
+		}
+		if config.Listener, err = listenOn(n.config.getListenAddress()); err != nil {
+			return err
+		}
+		defer config.Listener.Close()
 	}
-	if config.Listener, err = listenOn(n.config.getListenAddress()); err != nil {
-		return err
-	}
-	defer config.Listener.Close()
-	return manager.Run(ctx, config)
 }
 
 // LoadAuthority reads a manager's copy of the certificate authority.

@@ -65,6 +65,9 @@ func (d Directory) lockDirectory() (*os.File, error) {
 	}
 	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, describeLock(runningByte)); err != nil {
 		file.Close()
+		if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EACCES) {
+			return nil, fmt.Errorf("the node directory %s needs a file system with locks, such as a local one (lock: %w)", d, err)
+		}
 		return nil, fmt.Errorf("another process is using the node directory %s; stop the node first (lock: %w)", d, err)
 	}
 	// The content is informational: a node must start even if its disk is full.

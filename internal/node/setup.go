@@ -176,6 +176,11 @@ func (d Directory) prepareDirectories(config Config) error {
 	if err := errors.Join(listener.Close(), os.MkdirAll(string(d), 0o700), os.MkdirAll(dataDirectory, 0o700)); err != nil {
 		return err
 	}
+	lock, err := d.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	// A depot may join again with its data. A catalog belongs to the manager that wrote it.
 	if entries, _ := os.ReadDir(dataDirectory); config.Role == identity.RoleManager && slices.ContainsFunc(entries, isData) {
 		return fmt.Errorf("the data directory %s of a new manager must be empty", dataDirectory)

@@ -111,6 +111,7 @@ func TestRestoreOpensNothingUntilTheModesAreConfirmed(t *testing.T) {
 	bob.Run("catalog", "confirm-modes", "alice").RequireExitCode(1)
 	bob.Run("catalog", "confirm-modes", "--all").RequireExitCode(1)
 	require.Contains(t, c.MustRun("catalog", "release").Stderr, "confirm-modes")
+	require.Contains(t, c.Run("doctor").RequireExitCode(1).Stdout, "confirm-modes")
 
 	alice.MustRun("chmod", "600", "/runs/alice/closed")
 	alice.MustRun("catalog", "confirm-modes")

@@ -54,6 +54,7 @@ func TestChangesNeedMostOfTheSitesThatHaveNotLeft(t *testing.T) {
 	harness.WaitUntil(t, "changes are refused", func() bool {
 		return strings.Contains(c.Run("trash", "empty", "--timeout", "5s").Stderr, noDepotQuorumMessage)
 	})
+	require.Contains(t, c.Run("doctor").Stdout, noDepotQuorumMessage)
 	c.MustRun("node", "revoke", depots[4].Name)
 
 	c.MustRun("trash", "empty")

@@ -56,6 +56,13 @@ func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand, abs
 	return names, err
 }
 
+// RecordRestoredBackup records the present rows as the latest backup. No backup has its own record, which follows its storage.
+func (s *Store) RecordRestoredBackup() error {
+	return s.changeOffline(func(t *transaction) error {
+		return t.RecordBackup(&pb.RecordBackupRequest{LastContentId: uint64(t.LastContent)})
+	})
+}
+
 // IsVerifying reports whether the store is still checking the rows that it has opened or received. It does no I/O.
 func (s *Store) IsVerifying() bool {
 	view := s.OpenView()

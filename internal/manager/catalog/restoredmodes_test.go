@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,4 +52,30 @@ func TestRestoredModesApplyOnlyAfterTheirConfirmation(t *testing.T) {
 	require.NoError(t, checkRead("user1", "/runs/user0/file"))
 	require.False(t, f.GetView().HasUnconfirmedModes())
 	require.NoError(t, f.Store.VerifyRows(t.Context(), 1))
+}
+
+func TestRuleKeepsItsPinsAndCatchesUpAfterModesAreConfirmed(t *testing.T) {
+	alice := startSession(t)
+	for _, name := range []string{"alice", "bob"} {
+		alice.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: &pb.Principal{Name: name, Role: "user", Site: "a", Enrolled: true}}})
+	}
+	alice.saveWithSpace("/run/plots/first")
+	alice.mustSetMode("/run", 0o755, "")
+	alice.switchUser("bob").addRule(newRuleRequest("/run", "site-04"))
+	alice.finishRuleScans()
+	alice.StartEpoch()
+	_, err := alice.Store.CompleteActivation(&pb.RepeatRevocationsCommand{AdminName: "admin", AdminSite: "site-01"})
+	require.NoError(t, err)
+	alice = alice.switchUser("alice")
+
+	alice.mustSetMode("/run/plots", 0o775, "")
+	alice.saveWithSpace("/run/plots/second")
+	alice.finishRuleScans()
+	require.Len(t, alice.getContent("/run/plots/first").RulePins, 1)
+	require.Empty(t, alice.getContent("/run/plots/second").RulePins)
+
+	alice.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ConfirmModes{ConfirmModes: &pb.ConfirmModesRequest{AllOwners: true}}})
+	alice.AdvanceTime(time.Minute)
+	alice.finishRuleScans()
+	require.Len(t, alice.getContent("/run/plots/second").RulePins, 1)
 }

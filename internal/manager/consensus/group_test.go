@@ -62,6 +62,7 @@ type testMember struct {
 	node      atomic.Pointer[Node]
 
 	hasStalledRead, isLoading atomic.Bool
+	expectedErr               error // of Node.Run
 	// stopProcess is nil while the member is stopped.
 	stopProcess func(isGraceful bool)
 }
@@ -157,7 +158,7 @@ func (m *testMember) startProcess() {
 		}
 		m.syncDelay.Store(0)
 		stopNode()
-		assert.NoError(t, <-stopped)
+		assert.ErrorIs(t, <-stopped, m.expectedErr)
 		m.stopProcess = nil
 	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,9 @@ const (
 // ErrUnavailable means that the node has no leader or has stopped. A command
 // proposed through it may or may not take effect.
 var ErrUnavailable = errors.New("the catalog is unavailable")
+
+// ErrLogDiscarded means that Run has emptied a log that did not belong to the state machine. The node can be opened again.
+var ErrLogDiscarded = errors.New("the Raft log is from another time than the catalog, and was discarded")
 
 var errStopped = fmt.Errorf("%w: this manager is stopping", ErrUnavailable)
 
@@ -118,6 +122,9 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.closeMutex.Lock()
 	defer n.closeMutex.Unlock()
+	if errors.Is(err, ErrLogDiscarded) {
+		err = cmp.Or(n.log.Reset(&pb.RaftCheckpoint{}), err)
+	}
 	return errors.Join(err, n.log.Close())
 }
 

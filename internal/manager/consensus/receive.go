@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -119,6 +120,11 @@ func (l *eventLoop) handleMessage(message *raftpb.Message, senderIndex uint64) {
 			l.proposeEntry(&raftpb.Entry{Term: entry.Term, Index: entry.Index, Data: entry.GetData()})
 		}
 		return
+	case raftpb.MsgApp:
+		// A start takes the entry at the applied index for committed, so Raft never replaces it. In an older copy of the log, it may not be.
+		if message.GetIndex() == l.applied.GetIndex() && message.GetLogTerm() != l.applied.GetTerm() && message.GetTerm() >= l.raft.BasicStatus().GetTerm() {
+			l.startTask(func(context.Context) error { return ErrLogDiscarded })
+		}
 	case raftpb.MsgHeartbeatResp:
 		if !l.admitHeartbeatResponse(message.GetFrom()) {
 			return

@@ -173,3 +173,33 @@ func TestMembersAreUpgradedOneAtATime(t *testing.T) {
 		g.members[0].requireCommands("earlier format", "later format")
 	})
 }
+
+func TestOlderLogWithUncommittedEntriesBesideANewerStateIsDiscarded(t *testing.T) {
+	runGroup(t, 3, 3, func(t *testing.T, group *testGroup) {
+		former, other := group.members[0], group.members[1]
+		group.isolateMembers(former)
+		for range 50 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			_, err := former.getNode().Propose(ctx, []byte("uncommitted"))
+			require.Error(t, err)
+			cancel()
+		}
+		other.commitCommand("first")
+		olderLog := former.disk.cloneSynced().log
+		group.healNetwork()
+		former.requireCommands("first")
+		require.NoError(t, former.disk.state.Sync())
+		former.cutPower()
+		former.disk.log = olderLog
+		other.commitCommand("second")
+
+		former.startProcess()
+		group.waitUntil("the node has stopped", func(context.Context) bool { return former.getNode().postEvent(func(*eventLoop) {}) != nil })
+		former.expectedErr = ErrLogDiscarded
+		former.stopProcess(true)
+		former.expectedErr = nil
+		former.startProcess()
+
+		former.requireCommands("first", "second")
+	})
+}

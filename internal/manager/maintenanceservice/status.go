@@ -72,6 +72,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	if age == 0 && !survey.IsPartial { // the survey counts a copy once, however many tasks wait for it
 		status.TaskBacklogBytes = min(status.GetTaskBacklogBytes(), survey.MissingBytes)
 	}
+	status.HasUnconfirmedModes = view.HasUnconfirmedModes()
 	if status.Held, err = view.IsHeld(); err != nil {
 		return nil, err
 	}

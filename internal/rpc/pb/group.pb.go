@@ -229,6 +229,7 @@ type ManagerHealth struct {
 	IsDigestUnconfirmed  bool     `protobuf:"varint,13,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"` // it refuses requests until its upgraded copy has matched those of a majority
 	ActivationWait       string   `protobuf:"bytes,160,opt,name=activation_wait,json=activationWait,proto3" json:"activation_wait,omitempty"`                  // what a staged restore or recovery waits for; empty if none is staged
 	IsCatalogUnusable    bool     `protobuf:"varint,161,opt,name=is_catalog_unusable,json=isCatalogUnusable,proto3" json:"is_catalog_unusable,omitempty"`      // it has not verified its rows or caught up yet, or a later epoch has replaced them
+	SilentDepots         string   `protobuf:"bytes,162,opt,name=silent_depots,json=silentDepots,proto3" json:"silent_depots,omitempty"`                        // why it refuses changes for lack of heartbeats; empty if it does not
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -366,6 +367,13 @@ func (x *ManagerHealth) GetIsCatalogUnusable() bool {
 		return x.IsCatalogUnusable
 	}
 	return false
+}
+
+func (x *ManagerHealth) GetSilentDepots() string {
+	if x != nil {
+		return x.SilentDepots
+	}
+	return ""
 }
 
 type RemoveManagerRequest struct {
@@ -1087,7 +1095,7 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\vcheckpoints\x18\b \x03(\v2\x1d.depotfs.v1.CatalogCheckpointR\vcheckpoints\"G\n" +
 	"\x11CatalogCheckpoint\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xdd\x05\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x83\x06\n" +
 	"\rManagerHealth\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12/\n" +
 	"\x14wall_time_unix_nanos\x18\x02 \x01(\x03R\x11wallTimeUnixNanos\x12)\n" +
@@ -1104,7 +1112,8 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\x15inbound_blocked_sites\x18\f \x03(\tR\x13inboundBlockedSites\x122\n" +
 	"\x15is_digest_unconfirmed\x18\r \x01(\bR\x13isDigestUnconfirmed\x12(\n" +
 	"\x0factivation_wait\x18\xa0\x01 \x01(\tR\x0eactivationWait\x12/\n" +
-	"\x13is_catalog_unusable\x18\xa1\x01 \x01(\bR\x11isCatalogUnusableB\x1c\n" +
+	"\x13is_catalog_unusable\x18\xa1\x01 \x01(\bR\x11isCatalogUnusable\x12$\n" +
+	"\rsilent_depots\x18\xa2\x01 \x01(\tR\fsilentDepotsB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"*\n" +
 	"\x14RemoveManagerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +

@@ -81,7 +81,8 @@ type GetStatusResponse struct {
 	MinLeaseRemainingNanos *int64                 `protobuf:"varint,12,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3,oneof" json:"min_lease_remaining_nanos,omitempty"` // over the online depots; unset if no lease is known
 	DamagedFiles           []*DamagedFile         `protobuf:"bytes,13,rep,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`                                          // the worst few, in order
 	DamagedFileCount       int64                  `protobuf:"varint,14,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
-	Held                   bool                   `protobuf:"varint,20,opt,name=held,proto3" json:"held,omitempty"` // the catalog was restored or recovered, and frees nothing
+	Held                   bool                   `protobuf:"varint,20,opt,name=held,proto3" json:"held,omitempty"`                                                             // the catalog was restored or recovered, and frees nothing
+	HasUnconfirmedModes    bool                   `protobuf:"varint,160,opt,name=has_unconfirmed_modes,json=hasUnconfirmedModes,proto3" json:"has_unconfirmed_modes,omitempty"` // after that, some user's entries are still closed to the others
 	Repair                 *RepairStatus          `protobuf:"bytes,30,opt,name=repair,proto3" json:"repair,omitempty"`
 	UnusableDepots         int64                  `protobuf:"varint,40,opt,name=unusable_depots,json=unusableDepots,proto3" json:"unusable_depots,omitempty"` // running, but unable to take uploads
 	// Extensive damage is counted in the background. The counts are then this old, or,
@@ -225,6 +226,13 @@ func (x *GetStatusResponse) GetDamagedFileCount() int64 {
 func (x *GetStatusResponse) GetHeld() bool {
 	if x != nil {
 		return x.Held
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetHasUnconfirmedModes() bool {
+	if x != nil {
+		return x.HasUnconfirmedModes
 	}
 	return false
 }
@@ -1683,7 +1691,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x01 \x01(\bR\n" +
-	"allowStale\"\x92\a\n" +
+	"allowStale\"\xc7\a\n" +
 	"\x11GetStatusResponse\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1701,7 +1709,8 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x19min_lease_remaining_nanos\x18\f \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x12<\n" +
 	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFiles\x12,\n" +
 	"\x12damaged_file_count\x18\x0e \x01(\x03R\x10damagedFileCount\x12\x12\n" +
-	"\x04held\x18\x14 \x01(\bR\x04held\x120\n" +
+	"\x04held\x18\x14 \x01(\bR\x04held\x123\n" +
+	"\x15has_unconfirmed_modes\x18\xa0\x01 \x01(\bR\x13hasUnconfirmedModes\x120\n" +
 	"\x06repair\x18\x1e \x01(\v2\x18.depotfs.v1.RepairStatusR\x06repair\x12'\n" +
 	"\x0funusable_depots\x18( \x01(\x03R\x0eunusableDepots\x12(\n" +
 	"\x10damage_age_nanos\x18\x1f \x01(\x03R\x0edamageAgeNanos\x12*\n" +

@@ -170,7 +170,7 @@ func NewEntry(record *pb.EntryRecord) Entry {
 
 // SetEntryRow writes an entry without updating the summaries or the change log.
 func (t *Transaction) SetEntryRow(entry Entry) {
-	if !t.PredatesFormat(5) && entry.MayBecomeOnlyCopy() {
+	if !t.PredatesFormat(5) && entry.MayBecomeOnlyCopy() || !t.PredatesFormat(6) && t.PredatesLastEpoch(entry) && entry.HasLocalSource() {
 		t.GetTreeChange(entry.Parent).HasOnlyCopy = true
 	}
 	t.SetMessage(EncodeEntryKey(entry.Parent, entry.GetSortName()), t.EncodeEntry(entry))
@@ -293,6 +293,22 @@ func AddEntry(summary *accounting.Summary, entry Entry, sign int64) {
 func (e Entry) MayBecomeOnlyCopy() bool {
 	source := e.Attributes.GetSourceFingerprint()
 	return !e.IsDirectory() && (fingerprint.IsMarkedForRemoval(source) || len(fingerprint.ListOriginals(source)) > 0)
+}
+
+// HasLocalSource reports whether the entry has data that was saved from a local file or symlink.
+func (e Entry) HasLocalSource() bool {
+	_, hasSource := fingerprint.GetIdentity(e.Attributes.GetSourceFingerprint())
+	return hasSource && (e.Size > 0 || e.IsSymlink())
+}
+
+// PredatesLastEpoch reports whether an entry was saved before the last restore or recovery.
+// A content ID is at least the revision that allocated it, and a chmod or a move does not change it.
+func (r *Reader) PredatesLastEpoch(entry Entry) bool {
+	savedAt := uint64(entry.Revision)
+	if entry.IsFile() && !r.PredatesFormat(6) {
+		savedAt = min(savedAt, uint64(entry.Content))
+	}
+	return !r.PredatesFormat(4) && savedAt>>pb.EpochShift < r.GetEpoch()
 }
 
 // HasOwnGroup reports whether the entry has a group that is not its parent's.

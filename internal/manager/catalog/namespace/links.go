@@ -103,6 +103,9 @@ func (t *Transaction) RelinkEntry(entry, parent Entry, name string) (Entry, erro
 		if err != nil {
 			return Entry{}, err
 		}
+		if !t.PredatesFormat(6) && t.GetEpoch() > 0 && uint64(t.ReadOwnLinkRevision(entry))>>pb.EpochShift < t.GetEpoch() {
+			directory.HasNoOnlyCopy = false // its receipts may be lost, which its new LinkRevision would hide
+		}
 		t.GetTreeChange(entry.Parent).Summary.Add(whole, -1)
 		t.GetTreeChange(moved.Parent).Add(&accounting.TreeChange{Summary: whole, HasOnlyCopy: !directory.HasNoOnlyCopy}, 1+len(name)+directory.MaxPathLength)
 		t.GetTreeChange(entry.Parent).ProtectionSum -= directory.ProtectionHash + directory.ProtectionSum

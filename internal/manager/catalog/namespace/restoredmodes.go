@@ -61,6 +61,13 @@ func (t *Transaction) ConfirmModes(request *pb.ConfirmModesRequest) error {
 	return err
 }
 
+// WithConfirmedModes returns the access that the caller will have once all modes are confirmed.
+func (a *Access) WithConfirmedModes() *Access {
+	confirmed := *a
+	confirmed.ignoresRestore = true
+	return &confirmed
+}
+
 // IsUnconfirmed reports whether the entries of owner are still closed to others after a restore.
 func (a *Access) IsUnconfirmed(owner string) bool {
 	if !a.Reader.AwaitsModeConfirmation || a.ignoresRestore {

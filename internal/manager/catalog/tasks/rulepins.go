@@ -121,8 +121,24 @@ func mergeGap(gaps []*pb.RuleGap, gap *pb.RuleGap, mergeCounts func(a, b int64) 
 	return append(gaps, gap)
 }
 
+// awaitsConfirmation reports whether the owner may pin entry once the modes of a restored catalog are confirmed.
+func (a *ruleApplier) awaitsConfirmation(entry namespace.Entry) bool {
+	if !a.AwaitsModeConfirmation || a.PredatesFormat(6) {
+		return false
+	}
+	later := ruleApplier{rule: a.rule, owner: a.owner.WithConfirmedModes()}
+	isReadable := later.mayListParents(entry) && later.owner.MayRead(entry)
+	a.owner.GroupsErr = later.owner.GroupsErr
+	return isReadable
+}
+
 func (a *ruleApplier) visitEntry(entry namespace.Entry) error {
-	isSelected := a.selectsEntry(entry) && a.mayListParents(entry)
+	isMatch := a.selectsEntry(entry)
+	isSelected := isMatch && a.mayListParents(entry)
+	if isMatch && !isSelected && a.awaitsConfirmation(entry) { // this gap names no entry, and makes the rule retry
+		gap := &pb.RuleGap{Reason: pb.RuleGap_REASON_PERMISSION, FirstPath: []byte(a.rule.path), Message: namespace.ErrUnconfirmedModes.Error()}
+		a.gaps = mergeGap(a.gaps, gap, sumCounts)
+	}
 	if isSelected && !a.owner.MayRead(entry) {
 		a.addGap(pb.RuleGap_REASON_PERMISSION, entry, a.owner.CheckRead(entry))
 		isSelected = false
@@ -146,8 +162,9 @@ func (a *ruleApplier) visitEntry(entry namespace.Entry) error {
 	}
 	pinIndex := file.FindRulePin(a.rule.GetId())
 	if pinIndex >= 0 && a.rule.LastContentId != nil && !a.rule.GetHasEnded() {
-		isSelected = a.owner.MayRead(entry)
+		isMatch, isSelected = true, a.owner.MayRead(entry)
 	}
+	isSelected = isSelected || isMatch && pinIndex >= 0 && a.awaitsConfirmation(entry)
 	switch isExcluded := slices.Contains(file.Policy.ExcludedSites, a.rule.site); {
 	case isSelected && isExcluded:
 		a.addGap(pb.RuleGap_REASON_EXCLUDED, entry, fmt.Errorf("a trim has excluded site %s", a.rule.site))

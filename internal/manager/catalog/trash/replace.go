@@ -11,7 +11,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
 	"github.com/suvela/depotfs/internal/manager/catalog/privacy"
-	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -85,13 +84,12 @@ func (t *Transaction) hasLostOriginals(file namespace.Entry) bool {
 	})
 }
 
-// MayBeOnlyCopy also holds for an entry with a local source from before the last restore or recovery, which may have lost its receipt.
+// MayBeOnlyCopy also holds for an entry that may have lost its receipt in a restore or recovery.
 func (t *Transaction) MayBeOnlyCopy(entry *namespace.Entry) bool {
-	if entry == nil || t.PredatesFormat(4) || uint64(entry.Revision) >= consensus.GetEpochStart(uint64(t.Revision())) {
+	if entry == nil || !t.PredatesLastEpoch(*entry) {
 		return t.IsOnlyCopy(entry)
 	}
-	_, hasSource := fingerprint.GetIdentity(entry.Attributes.GetSourceFingerprint())
-	return hasSource && (entry.Size > 0 || entry.IsSymlink()) || t.hasLostOriginals(*entry)
+	return entry.HasLocalSource() || t.hasLostOriginals(*entry)
 }
 
 // PreserveOnlyCopy makes destination unused if it has an only copy that commit must not replace.
