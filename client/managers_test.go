@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,5 +30,12 @@ func TestManagerThatServesNoRequestIsNotReady(t *testing.T) {
 	group.markLeaderless()
 	for index, expected := range []ManagerState{ManagerLeaderless, ManagerRecovering, ManagerStaged} {
 		require.Equal(t, expected, group.Managers[index].State)
+	}
+}
+
+func TestManagersWithoutACatalogAreALeaseProblem(t *testing.T) {
+	for appliedIndex, isExpected := range []bool{true, false} {
+		group := ManagerGroup{Managers: []ManagerStatus{{State: ManagerRecovering, AppliedIndex: uint64(appliedIndex)}, {State: ManagerUnreachable}}}
+		require.Equal(t, isExpected, slices.ContainsFunc(group.ListProblems(), func(problem Problem) bool { return problem.Check == CheckLeases }))
 	}
 }

@@ -72,6 +72,10 @@ func (g ManagerGroup) ListProblems() []Problem {
 	if index := slices.IndexFunc(g.Managers, func(manager ManagerStatus) bool { return manager.Role == RoleLeader }); index >= 0 && g.Managers[index].silentDepots != "" {
 		problems.addProblem(CheckDepots, `Find the silent depots with "depotfs depots".`, "%s", g.Managers[index].silentDepots)
 	}
+	if !g.HasLeader && !slices.ContainsFunc(g.Managers, func(manager ManagerStatus) bool { return manager.AppliedIndex > 0 }) {
+		problems.addProblem(CheckLeases, `Before the leases end, start a manager that has its data, or see "depotfs catalog restore --help".`,
+			"no manager that answers has a copy of the catalog, so none renews any lease")
+	}
 	if renewal := g.Renewal; renewal.RenewedDepots < renewal.LeasedDepots {
 		problems.addProblem(CheckLeases, `Find them with "depotfs depots", and let a manager reach them before their leases end.`,
 			"no manager that answers is renewing the leases on %d of %d depots", renewal.LeasedDepots-renewal.RenewedDepots, renewal.LeasedDepots)
@@ -198,7 +202,7 @@ func (s ClusterStatus) ListProblems() []Problem {
 		problems.addProblem(CheckRoom, "Add depots, or remove files.", "%s", s.Repair.RoomShortage)
 	}
 	if s.Repair.UploadRefusal != "" {
-		problems.addProblem(CheckRoom, "Add depots, or remove files.", "uploads are refused: %s", s.Repair.UploadRefusal)
+		problems.addProblem(CheckRoom, "Add what is lacking, or remove files.", "uploads are refused: %s", s.Repair.UploadRefusal)
 	}
 	if s.Held {
 		problems.addProblem(CheckRoom, `Check "depotfs catalog inventory", then run "depotfs catalog release".`,

@@ -170,6 +170,9 @@ func (m *manager) listUnrevokedDepots() []catalog.Depot {
 	defer view.Close()
 	m.access.LoadRevocations()
 	depots := slices.Clone(view.Depots().List())
+	for index, depot := range depots { // a staged catalog cannot register a new address
+		depots[index].Address = cmp.Or(m.resolver.Directory.Get(depot.ID).Address, depot.Address)
+	}
 	for _, entry := range m.resolver.Directory.ListOnline() {
 		if registered, found := view.Depots().GetByID(entry.ID); !found || registered.Forgotten {
 			depots = append(depots, catalog.Depot{Depot: entry.Depot, NodeName: entry.NodeName})

@@ -108,7 +108,8 @@ type followerCheck struct{ *fileservice.Service }
 
 func (c followerCheck) PollChanges(ctx context.Context, request *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
 	if request.GetWaitNanos() > 0 && !request.GetIncludeStaged() {
-		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("this client is too old for get --follow and subscribe; upgrade it to the managers' release"))
+		// Their subscriptions retry after any other code.
+		return nil, connect.NewError(connect.CodeUnauthenticated, errors.New("this client is too old for get --follow and subscribe; upgrade it to the managers' release"))
 	}
 	return c.Service.PollChanges(ctx, request)
 }

@@ -12,5 +12,5 @@ import (
 func TestFollowerThatKnowsNoStagedOutputsIsToldToUpgrade(t *testing.T) {
 	_, err := followerCheck{}.PollChanges(t.Context(), &pb.PollChangesRequest{Path: []byte("/run"), AfterRevision: 1, WaitNanos: 1})
 
-	require.Equal(t, connect.CodeUnimplemented, connect.CodeOf(err))
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 }

@@ -27,14 +27,24 @@ func isRenewalDue(credentials *identity.Credentials, address string) bool {
 
 // reissueCertificate signs a manager's own certificate again if that is due. It needs no network, so the certificate may have expired.
 func (d Directory) reissueCertificate(credentials *identity.Credentials, address string) error {
+	renewed, err := d.renewManagerCertificate(credentials, address)
+	if renewed == nil {
+		return err
+	}
+	return d.writeSecret(credentialsFile, renewed)
+}
+
+// renewManagerCertificate replaces the certificate of credentials if that is due, and then returns the bundle to store.
+func (d Directory) renewManagerCertificate(credentials *identity.Credentials, address string) (bundle []byte, _ error) {
 	if !access.IsRenewalDue(credentials) && clock.Wall().After(credentials.Certificate().Leaf.NotBefore) {
-		return nil
+		return nil, nil
 	}
 	renewed, err := d.issueManagerCredentials(credentials.Identity, address)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return d.replaceCertificate(credentials, renewed)
+	credentials.ReplaceCertificate(renewed.Credentials)
+	return renewed.Bundle, nil
 }
 
 func (d Directory) issueManagerCredentials(self identity.Identity, address string) (issued access.Membership, _ error) {
@@ -47,14 +57,6 @@ func (d Directory) issueManagerCredentials(self identity.Identity, address strin
 		issued.Credentials, err = identity.ParseCredentials(issued.Bundle)
 	}
 	return issued, err
-}
-
-func (d Directory) replaceCertificate(credentials *identity.Credentials, renewed access.Membership) error {
-	if err := d.writeSecret(credentialsFile, renewed.Bundle); err != nil {
-		return err
-	}
-	credentials.ReplaceCertificate(renewed.Credentials)
-	return nil
 }
 
 // keepCertificateValid renews the node's certificate whenever that is due, until ctx ends.
@@ -76,30 +78,40 @@ func (n *runningNode) keepCertificateValid(ctx context.Context) {
 func (n *runningNode) updateCertificate(ctx context.Context) (err error) {
 	credentials := n.dialer.Credentials
 	expiry := credentials.Certificate().Leaf.NotAfter
+	var renewed []byte
 	if n.config.Role == identity.RoleManager {
-		err = n.directory.reissueCertificate(credentials, n.config.Address)
+		renewed, err = n.directory.renewManagerCertificate(credentials, n.config.Address)
 	} else if isRenewalDue(credentials, n.config.Address) {
-		err = n.renewCertificate(ctx)
+		renewed, err = n.renewCertificate(ctx)
 	}
-	if newExpiry := credentials.Certificate().Leaf.NotAfter; !newExpiry.Equal(expiry) {
-		n.logger.Info("certificate renewed", "expiry", newExpiry)
-	} else if err != nil && ctx.Err() == nil {
+	if renewed != nil {
+		n.unsavedCredentials = renewed
+		n.logger.Info("certificate renewed", "expiry", credentials.Certificate().Leaf.NotAfter)
+	}
+	if err == nil && n.unsavedCredentials != nil { // a node with a full disk uses the new certificate meanwhile
+		if err = n.directory.writeSecret(credentialsFile, n.unsavedCredentials); err == nil {
+			n.unsavedCredentials = nil
+		}
+	}
+	if err != nil && ctx.Err() == nil {
 		n.logger.Warn("certificate renewal failed", "expiry", expiry, "error", err)
 	}
 	return err
 }
 
-func (n *runningNode) renewCertificate(ctx context.Context) error {
+// renewCertificate replaces a depot's certificate, and returns the bundle to store.
+func (n *runningNode) renewCertificate(ctx context.Context) (bundle []byte, _ error) {
 	connection, err := n.directory.connectToManagers(n.config, client.DefaultTimeout)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer connection.Close()
 	membership, err := connection.RenewCertificate(ctx, n.config.Address)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return n.directory.replaceCertificate(n.dialer.Credentials, membership)
+	n.dialer.Credentials.ReplaceCertificate(membership.Credentials)
+	return membership.Bundle, nil
 }
 
 // connectToManagers is for a depot.

@@ -21,6 +21,8 @@ type runningNode struct {
 	dialer    transport.Dialer
 	listener  net.Listener
 	logger    *slog.Logger
+	// unsavedCredentials is the renewed bundle that dialer uses, until it is stored.
+	unsavedCredentials []byte
 }
 
 // Run serves as the node until ctx ends or the node fails.

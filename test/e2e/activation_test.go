@@ -122,3 +122,17 @@ func TestRestoreOpensNothingUntilTheModesAreConfirmed(t *testing.T) {
 	c.MustRun("catalog", "confirm-modes", "--all")
 	alice.MustRun("cat", "/runs/bob/open")
 }
+
+func TestRestoreReachesADepotAtItsNewAddress(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 1, DepotsPerSite: 1, Managers: 1, Replicas: 1})
+	backupPath, manager, depot := writeBackup(t, c), c.Managers()[0], c.Depots()[0]
+	c.Stop(depot)
+	c.Wipe(manager)
+	c.Command("depot", "run", "--dir", string(depot.Directory), "--address", harness.NewAddressAllocator(t)()).Start()
+
+	c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
+	c.Start(manager)
+
+	c.MustRun("ls", "/")
+}

@@ -79,6 +79,11 @@ func checkRequestedRemoval(members []MemberStatus, name string, siteCount int) e
 	if isVoter && remainingCount < siteCount {
 		return fmt.Errorf("%w: without %q, %d sites would have a voter, and k is %d; first add a manager, and wait until it is ready", ErrQuorumRequired, name, remainingCount, siteCount)
 	}
+	if index := slices.IndexFunc(members, func(member MemberStatus) bool { return member.Name == name }); isVoter && countVoters(members) <= siteCount {
+		if promotion, isPlanned := planReplacement(members, index, siteCount); isPlanned { // the leader makes it first
+			members = append(slices.Clone(members), MemberStatus{Member: promotion.member, Live: true})
+		}
+	}
 	return checkRemoval(members, name)
 }
 

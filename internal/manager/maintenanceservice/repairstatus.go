@@ -2,8 +2,10 @@ package maintenanceservice
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"connectrpc.com/connect"
 	"github.com/dustin/go-humanize"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -43,6 +45,9 @@ func (s *Service) describeRepair(ctx context.Context, view *catalog.View, survey
 	}
 	if err := pool.CheckUpload(policy, probeBytes); err != nil {
 		status.UploadRefusal = fmt.Sprintf("%v; the largest upload that fits has %s", err, humanize.IBytes(uint64(status.GetAdmissibleBytes())))
+	}
+	if refusal, isRefused := errors.AsType[*connect.Error](s.config.Catalog.CheckManagerSites(policy.MinReplicas)); isRefused {
+		status.AdmissibleBytes, status.UploadRefusal = 0, refusal.Message()
 	}
 	addDelay := func(reason pb.RepairDelay_Reason, extentCount, byteCount int64) {
 		if extentCount > 0 {

@@ -179,3 +179,14 @@ func TestStatusCountsTheCopiesOfOverlappingTasksOnce(t *testing.T) {
 	require.EqualValues(t, 2, status.GetOpenTasks())
 	require.EqualValues(t, 5*audittest.ExtentLength, status.GetTaskBacklogBytes())
 }
+
+func TestStatusOffersNoRoomWithFewerThanKManagerSites(t *testing.T) {
+	service, c := startService(t, 1<<30)
+	c.Catalog.Log.SiteCount = 2
+
+	status, err := service.GetStatus(t.Context(), &pb.GetStatusRequest{})
+
+	require.NoError(t, err)
+	require.Zero(t, status.GetRepair().GetAdmissibleBytes())
+	require.Contains(t, status.GetRepair().GetUploadRefusal(), "live manager")
+}

@@ -2,6 +2,7 @@ package maintenanceservice
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -35,6 +36,9 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		return nil, err
 	}
 	defer view.Close()
+	if view.Revision() == 0 {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this manager has no copy of the catalog yet"))
+	}
 	survey, age, err := s.surveyDamage(ctx, view)
 	if err != nil {
 		return nil, err

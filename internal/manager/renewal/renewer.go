@@ -15,7 +15,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,8 +62,6 @@ type Renewer struct {
 	scanSlots *semaphore.Weighted
 	// sweepCursors maps an exnode.DepotID to the last catalog.IndexRow that its unfinished sweep has renewed.
 	sweepCursors sync.Map
-	// stallDuration is how long the catalog had been stalled at the last RefreshAll, or zero if it advances.
-	stallDuration atomic.Int64
 
 	mutex  sync.Mutex
 	peers  []string

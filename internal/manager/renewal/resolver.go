@@ -3,6 +3,7 @@ package renewal
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -29,6 +30,8 @@ type Resolver struct {
 	Gossip *Gossip
 
 	earlierSweeps map[string]storedSweep // set by New, and never modified
+	// stallDuration is how long the catalog had been stalled at the last RefreshAll, or zero if it advances.
+	stallDuration atomic.Int64
 }
 
 // ResolveExtent returns an extent with the effective state and lease of each
@@ -131,8 +134,18 @@ func (r *Resolver) ListDepots(view *catalog.View) []*pb.DepotInfo {
 		if remaining, known := getLeaseRemaining(r.Leases, view, depot); known {
 			infos[index].MinLeaseRemainingNanos = new(int64(remaining))
 		}
+		if remaining, isStalled := r.getUnlistedLease(view, depot); isStalled && (entry.AllocationCount > 0 || infos[index].MinLeaseRemainingNanos != nil) {
+			infos[index].MinLeaseRemainingNanos = new(min(int64(remaining), *cmp.Or(infos[index].MinLeaseRemainingNanos, new(int64(remaining)))))
+		}
 	}
 	return infos
+}
+
+// getUnlistedLease returns the least lease of the saved files that a stalled copy of the catalog may lack.
+// They have only that of RefreshAll, whose last request may be in transit.
+func (r *Resolver) getUnlistedLease(view *catalog.View, depot catalog.Depot) (remaining time.Duration, isStalled bool) {
+	stallDuration, interval := time.Duration(r.stallDuration.Load()), newTiming(view.Settings()).getTailInterval()
+	return max(0, computeStallLease(view.Settings(), depot.MaxLease, stallDuration-interval)-2*interval), stallDuration > 0
 }
 
 // getLeaseRemaining returns the least known lease of the replicas listed on a depot.

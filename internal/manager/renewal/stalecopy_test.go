@@ -42,6 +42,10 @@ func TestUnlistedLeasesGrowWithAStallAndAreNotOverstated(t *testing.T) {
 		for range 15 {
 			time.Sleep(settings.MinLease + 2*requestLatency)
 			require.LessOrEqual(t, s.managers[0].renewer.Summarize().MinLeaseRemaining, getLease())
+			config := s.managers[0].renewer.config
+			view := config.Catalog.OpenLocalView()
+			require.LessOrEqual(t, time.Duration(config.Resolver.ListDepots(view)[0].GetMinLeaseRemainingNanos()), getLease(), "as status shows it")
+			view.Close()
 		}
 
 		require.Greater(t, getLease(), testMaxLease/2)

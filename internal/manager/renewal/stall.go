@@ -44,14 +44,14 @@ func (r *Renewer) renewAllIfStalled(ctx context.Context, workers *sync.WaitGroup
 		r.config.Logger.Info("renewal of unlisted allocations changed", "is_catalog_stalled", detector.isStalled, "revision", detector.lastRevision)
 	}
 	if r.publishUnrenewedDepots(); !detector.isStalled {
-		r.stallDuration.Store(0)
+		r.config.Resolver.stallDuration.Store(0)
 		r.renewForPeersIfFrozen(ctx, workers, detector)
 		return
 	}
 	view := r.config.Catalog.OpenLocalView()
 	defer view.Close()
 	stallDuration := time.Since(detector.advancedAt)
-	r.stallDuration.Store(int64(stallDuration))
+	r.config.Resolver.stallDuration.Store(int64(stallDuration))
 	for _, depot := range r.listKnownDepots(view) {
 		lease := computeStallLease(view.Settings(), depot.MaxLease, stallDuration)
 		workers.Go(func() { r.refreshAll(ctx, depot, lease) })

@@ -28,10 +28,8 @@ func (r *Renewer) Summarize() (summary Summary) {
 		if remaining == 0 || state.overdue || entry.IsOffline() && !isStillSwept {
 			continue
 		}
-		if stallDuration := time.Duration(r.stallDuration.Load()); stallDuration > 0 {
-			// Saved files that this copy of the catalog lacks have only the lease of RefreshAll, whose last request may be in transit.
-			interval := newTiming(view.Settings()).getTailInterval()
-			remaining = min(remaining, max(0, computeStallLease(view.Settings(), depot.MaxLease, stallDuration-interval)-2*interval))
+		if unlisted, isStalled := r.config.Resolver.getUnlistedLease(view, depot); isStalled {
+			remaining = min(remaining, unlisted)
 		}
 		summary.RenewedDepotCount++
 		if summary.RenewedDepotCount == 1 || remaining < summary.MinLeaseRemaining {
