@@ -68,6 +68,9 @@ type Delivery struct {
 // without those that it leaves to another scan. The caller holds the mutex.
 func (f *Feed) admitEntries(entries []entry, scan *Scan, after exnode.Version) (admitted []entry) {
 	for _, e := range entries {
+		if e.isListed() && !e.Unreadable {
+			f.scanSkipped(e.getDirectory(), e.OutputPath)
+		}
 		if !e.isListed() || f.findScan(e.Path) == scan && !f.isHidden(e.Path) {
 			if e.unit = f.findEntryUnit(e); e.isListed() && e.LinkRevision <= f.revision {
 				f.admitEntry(e, after)

@@ -9,6 +9,7 @@ package changefeed
 
 import (
 	"context"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -45,7 +46,7 @@ type Consumer interface {
 	SetWriterSites([]exnode.Site)
 	// AddDirectory gives a directory that is in no unit, before anything that has changed below it.
 	AddDirectory(context.Context, listing.Entry)
-	// StartDelivery must lead to one call of [Feed.FinishDelivery]. A path has one delivery at a time.
+	// StartDelivery must lead to one call of [Feed.FinishDelivery] or [Feed.SkipDelivery]. A path has one delivery at a time.
 	StartDelivery(context.Context, Delivery)
 	Prefetch(context.Context, Offer)
 	// WaitForDeliveries returns once every delivery has been finished.
@@ -284,6 +285,14 @@ type entry struct {
 func (e entry) isListed() bool { return !e.isPending && !e.isStaged }
 
 func (e entry) isDirectory() bool { return e.Type == exnode.TypeDirectory }
+
+// getDirectory returns the path of a directory, or of the parent of any other entry.
+func (e entry) getDirectory() string {
+	if e.isDirectory() {
+		return e.Path
+	}
+	return path.Dir(e.Path)
+}
 
 // decodeEntries leaves out the entries that are outside the root.
 func (f *Feed) decodeEntries(files []*pb.File, depots []*pb.Depot) (entries []entry, _ error) {

@@ -18,6 +18,7 @@ func (f *Feed) applyRemovals(removals []*pb.Removal) {
 	f.setUnnamedRemovals(removals)
 	for index, removal := range removals {
 		source, isIncomplete := f.decodePath(removal.GetPath()), f.hadUnknownData(removal)
+		f.withLock(func() { f.scanSkipped(path.Dir(source), "") })
 		switch {
 		case !f.consumer.IsRequired(source, removal.GetIsDirectory()):
 			continue

@@ -47,9 +47,8 @@ type outputFollower struct {
 type OutputReceiver interface {
 	// AcceptOutputs is called concurrently, and must finish the delivery, which has brought localNames.
 	AcceptOutputs(delivery changefeed.Delivery, localNames []string)
-	// RenameOutputs says that the outputs in one local directory are now in another. It returns the number of those that are still needed whole.
-	// isAnnounced reports whether AcceptOutputs will be called for a new name.
-	RenameOutputs(directoryName, newName string, isAnnounced func(localName string) bool) int
+	// RenameOutputs follows the move of entries at or below name to newName. It returns the number of moved outputs that are still needed whole.
+	RenameOutputs(name, newName string) int
 	// LockOutputs keeps the receiver from starting to use an output at or below localName until unlock. isInUse means that it uses one already.
 	LockOutputs(localName string) (isInUse bool, unlock func())
 }
@@ -79,8 +78,8 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 		f.mirror = newMirror(f, t, feed, path.Join(localDirectory, StateDirectoryName, "delivered"), reportError)
 		f.isMatch = f.isAnnounced
 		f.onRetired = func(name, formerName string) bool {
-			reportError(dirty.addMoved(name, formerName))
-			return receiver.RenameOutputs(name, formerName, func(string) bool { return false }) == 0
+			reportError(dirty.addMoved(name, formerName, func(_, newName string) bool { return t.tree.HasEntry(newName) }))
+			return receiver.RenameOutputs(name, formerName) == 0
 		}
 		t.owner = fmt.Sprintf("%q %q %q", remoteRoot, slices.Sorted(slices.Values(options.Include)), slices.Sorted(slices.Values(options.Exclude)))
 		t.discardsPartial = affectsEveryFile
@@ -199,8 +198,8 @@ func (f *outputFollower) Prefetch(ctx context.Context, offer changefeed.Offer) {
 
 func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
 	switch wasOversized := f.oversized[delivery.Path]; {
-	case !f.options.Shard.Owns(delivery.Path): // it gets no record, because a rename may bring it to this shard
-		f.feed.FinishDelivery(delivery, changefeed.ErrAbandoned)
+	case !f.options.Shard.Owns(delivery.Path):
+		f.feed.SkipDelivery(delivery)
 	case f.reportIfMarked(delivery), wasOversized && !f.checkSpace(ctx, delivery): // no change announces the end of a file's mark
 		f.feed.FinishDelivery(delivery, changefeed.ErrPostponed)
 	case wasOversized || f.isDiskFull.Load():
@@ -305,19 +304,14 @@ func (f *outputFollower) MoveCopy(move changefeed.Move) bool {
 	sourceName, destinationName := f.getLocalName(move.Source), f.getLocalName(move.Destination)
 	isInUse, unlock := f.receiver.LockOutputs(destinationName)
 	defer unlock()
-	if move.IsOutdated = move.IsOutdated || isInUse; !move.IsOutdated && sourceUnit == "" {
-		f.receiver.RenameOutputs(sourceName, destinationName, f.isOutputName)
-	}
 	_, unlockSource := f.receiver.LockOutputs(sourceName)
 	defer unlockSource()
-	move.IsOutdated = !f.lastMove.beginMove(move.Revision) || move.IsOutdated
-	return f.dirty.addMoved(sourceName, destinationName) == nil && f.mirror.MoveCopy(move)
-}
-
-// isOutputName reports whether an entry that is moved to localName is announced there.
-func (f *outputFollower) isOutputName(localName string) bool {
-	remotePath := path.Join(f.remoteRoot, localName)
-	return f.FindUnit(remotePath, false)+f.FindUnit(remotePath, true) != ""
+	move.IsOutdated = !f.lastMove.beginMove(move.Revision) || move.IsOutdated || isInUse
+	isMoved := f.dirty.addMoved(sourceName, destinationName, func(name, _ string) bool { return f.tree.HasEntry(name) }) == nil && f.mirror.MoveCopy(move)
+	if isMoved && !incompleteOutputPattern.MatchString(destinationName) {
+		f.receiver.RenameOutputs(sourceName, destinationName)
+	}
+	return isMoved
 }
 
 func (f *outputFollower) RetireCopy(remotePath string, version exnode.Version) error {

@@ -29,7 +29,7 @@ func (r fakeReceiver) AcceptOutputs(delivery changefeed.Delivery, localNames []s
 	r.feed.FinishDelivery(delivery, nil)
 }
 
-func (fakeReceiver) RenameOutputs(_, _ string, _ func(string) bool) int { return 0 }
+func (fakeReceiver) RenameOutputs(_, _ string) int { return 0 }
 
 func (fakeReceiver) LockOutputs(string) (bool, func()) { return false, func() {} }
 

@@ -66,10 +66,10 @@ func (d *dirtyDirectories) addDirectory(name string) error {
 	return nil
 }
 
-// addMoved adds the names that the members get when a directory is renamed.
-func (d *dirtyDirectories) addMoved(directoryName, newDirectoryName string) error {
+// addMoved adds the names that the members get when a directory is renamed. isMoved must select only directories that exist, which bounds the set.
+func (d *dirtyDirectories) addMoved(directoryName, newDirectoryName string, isMoved func(name, newName string) bool) error {
 	for _, name := range slices.Collect(maps.Keys(d.cleanupTimes)) {
-		if newName, isMoved := destination.ReplaceDirectory(name, directoryName, newDirectoryName); isMoved {
+		if newName, isWithin := destination.ReplaceDirectory(name, directoryName, newDirectoryName); isWithin && isMoved(name, newName) {
 			if err := d.addDirectory(newName); err != nil {
 				return err
 			}

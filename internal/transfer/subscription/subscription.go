@@ -139,17 +139,45 @@ func (s *subscription) AcceptOutputs(delivery changefeed.Delivery, localNames []
 	wait.Notify(s.saveDue)
 }
 
-// RenameOutputs queues the outputs that Process has yet to finish under their new names too.
-func (s *subscription) RenameOutputs(directoryName, newDirectoryName string, isAnnounced func(string) bool) (queuedCount int) {
+// RenameOutputs queues the outputs that Process has yet to finish under their new names. Of the root, only some entries move.
+func (s *subscription) RenameOutputs(directoryName, newDirectoryName string) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, name := range slices.Concat(s.unprocessed, s.unannounced) {
-		if newName, isMoved := destination.ReplaceDirectory(string(name), directoryName, newDirectoryName); isMoved && s.Process != nil && !isAnnounced(newName) {
-			s.unprocessed, queuedCount = append(s.unprocessed, changefeed.Path(newName)), queuedCount+1
+	if s.Process == nil {
+		return 0
+	}
+	var names []changefeed.Path
+	isMovedName := map[changefeed.Path]bool{}
+	for index, name := range slices.Concat(s.unprocessed, s.unannounced) {
+		newName, isWithin := destination.ReplaceDirectory(string(name), directoryName, newDirectoryName)
+		isMoved := isWithin && !destination.IsAbsent(s.LocalDirectory, newName)
+		if index < len(s.unprocessed) && (!isMoved || name == s.processedName && !isMovedName[name]) { // finishProcessing removes the latter
+			names = append(names, name)
+		}
+		if isMoved && !isMovedName[name] {
+			names, isMovedName[name] = append(names, changefeed.Path(newName)), true
 		}
 	}
+	s.unprocessed = names
 	wait.Notify(s.saveDue)
-	return queuedCount
+	return len(isMovedName)
+}
+
+// appendUnprocessed returns the queue with those of names that are not waiting in it already. It requires the mutex.
+func (s *subscription) appendUnprocessed(names []changefeed.Path) []changefeed.Path {
+	if s.Process == nil || len(names) == 0 {
+		return s.unprocessed
+	}
+	queue, counts := slices.Clip(s.unprocessed), map[changefeed.Path]int{s.processedName: -1}
+	for _, name := range queue {
+		counts[name]++
+	}
+	for _, name := range names {
+		if counts[name]++; counts[name] == 1 {
+			queue = append(queue, name)
+		}
+	}
+	return queue
 }
 
 func (s *subscription) saveUntilCancelled(ctx context.Context) error {
@@ -178,12 +206,8 @@ var errAnnouncement = errors.New("announcing an output")
 func (s *subscription) saveProgress() error {
 	s.mutex.Lock()
 	names := s.unannounced
-	current := progress{Position: s.feed.GetPosition(), Unprocessed: s.unprocessed, StartedAt: s.startedAt}
+	current := progress{Position: s.feed.GetPosition(), Unprocessed: s.appendUnprocessed(names), StartedAt: s.startedAt}
 	s.mutex.Unlock()
-	var queued []changefeed.Path
-	if s.Process != nil {
-		queued, current.Unprocessed = names, slices.Concat(current.Unprocessed, names)
-	}
 	if err := s.store.syncParents(names); err != nil {
 		return err
 	}
@@ -206,7 +230,7 @@ func (s *subscription) saveProgress() error {
 		s.feed.ConfirmStored(current.Records)
 	}
 	s.mutex.Lock()
-	s.unannounced, s.unprocessed = s.unannounced[len(names):], append(s.unprocessed, queued...)
+	s.unannounced, s.unprocessed = s.unannounced[len(names):], s.appendUnprocessed(names)
 	s.mutex.Unlock()
 	wait.Notify(s.processingDue)
 	if writeErr != nil {

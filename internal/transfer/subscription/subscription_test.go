@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -154,5 +155,54 @@ func TestQueuedOutputIsNotProcessedThroughASymlink(t *testing.T) {
 		})
 		require.Contains(t, f.processed, "a")
 		require.FileExists(t, outside+"/thesis")
+	})
+}
+
+func (f *fixture) removeTree(remotePath string) {
+	_, err := f.files.Remove(f.writer, &pb.RemoveRequest{Path: []byte(remotePath), Recursive: true})
+	require.NoError(f.t, err)
+}
+
+func TestStateGrowsLinearlyWithTheReplacementsOfTheRoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const versionCount = 7 // all are saved while the first is processed
+		f, config := newFixture(t), Config{LocalDirectory: t.TempDir()}
+		f.subscribeDuring(config, func() {
+			for range versionCount - 1 {
+				f.saveFiles("/run/header")
+				f.removeTree("/run")
+			}
+			f.saveFiles("/run/header")
+			stateDirectory := filepath.Join(config.LocalDirectory, download.StateDirectoryName)
+			dirtyRecords, err := os.ReadDir(stateDirectory + "/dirty")
+			require.NoError(t, err)
+			require.LessOrEqual(t, len(dirtyRecords), versionCount)
+			position, err := os.ReadFile(stateDirectory + "/position.json")
+			require.NoError(t, err)
+			require.LessOrEqual(t, strings.Count(string(position), "header"), versionCount+1)
+		})
+		require.Len(t, f.processed, 3, "the first version under both of its names, and the last")
+	})
+}
+
+func TestQueuedOutputsAreProcessedAfterARenameAndARemoval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		var isCutOff atomic.Bool
+		f.files.OnMessage = func(message proto.Message) error {
+			if _, isPoll := message.(*pb.PollChangesResponse); isPoll && isCutOff.Load() {
+				return os.ErrDeadlineExceeded
+			}
+			return nil
+		}
+		f.subscribeDuring(Config{}, func() {
+			f.saveFiles("/run/first", "/run/a/second", "/run/a/third")
+			isCutOff.Store(true)
+			f.moveEntry("/run/a", "/run/b")
+			f.removeTree("/run/b")
+			synctest.Wait()
+			isCutOff.Store(false)
+		})
+		require.Subset(t, f.processed, []string{"second", "third"})
 	})
 }
