@@ -14,6 +14,7 @@ from contextlib import suppress
 from typing import Any
 
 import fsspec
+import pyarrow.parquet
 import pytest
 from support import read_unclosed_files
 
@@ -243,3 +244,35 @@ def write_part():
 {statement}"""
     assert "its bytes are in" in run_program(program, file_url).stderr
     assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"old", [b"part"])
+
+
+def drop_parquet_writer(url: str) -> None:
+    table = pyarrow.table({"mass": [1]})
+    writer = pyarrow.parquet.ParquetWriter(url.partition("://")[2], table.schema, filesystem=DepotFileSystem())
+    raise KeyError(writer.write_table(table))
+
+
+def drop_archive(url: str) -> None:
+    with fsspec.open(f"zip://member::{url}", "wb", zip={"mode": "w"}) as output:
+        raise KeyError(output.write(b"part"))
+
+
+@pytest.mark.parametrize("write_part", [drop_parquet_writer, drop_archive])
+def test_close_by_a_finalizer_of_a_library_keeps_the_previous_file(
+    file_url: str, write_part: Callable[[str], None]
+) -> None:
+    with pytest.warns(RuntimeWarning, match="its bytes are in"):
+        with suppress(KeyError):
+            write_part(file_url)
+        gc.collect()
+    assert DepotFileSystem().cat_file(file_url) == b"old"
+
+
+@pytest.mark.parametrize("has_error", [False, True])
+def test_end_of_the_block_decides_after_a_wrapper_has_closed_the_file(file_url: str, has_error: bool) -> None:
+    with suppress(KeyError), open_output(file_url) as output:
+        with io.TextIOWrapper(output) as text:
+            text.write("new")
+        if has_error:
+            raise KeyError("body")
+    assert DepotFileSystem().cat_file(file_url) == (b"old" if has_error else b"new")

@@ -12,7 +12,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import fsspec
-import pyarrow.parquet
+import pyarrow
 import pytest
 from fsspec.asyn import AsyncFileSystem
 from fsspec.generic import rsync
@@ -63,17 +63,6 @@ def close_in_destructor(url: str) -> None:
     raise KeyError(output.write(b"part"))
 
 
-def close_in_finalizer_of_parquet_writer(url: str) -> None:
-    table = pyarrow.table({"mass": [1]})
-    writer = pyarrow.parquet.ParquetWriter(url.partition("://")[2], table.schema, filesystem=get_filesystem(url))
-    raise KeyError(writer.write_table(table))
-
-
-def close_in_finalizer_of_archive(url: str) -> None:
-    with fsspec.open(f"zip://member::{url}", "wb", zip={"mode": "w"}) as output:
-        raise KeyError(output.write(b"part"))
-
-
 @pytest.mark.parametrize(
     "write_part",
     [
@@ -83,8 +72,6 @@ def close_in_finalizer_of_archive(url: str) -> None:
         lambda url: close_after_failed_callback(closing(get_filesystem(url).open(url, "wb"))),
         lambda url: close_after_failed_callback(io.BufferedWriter(get_filesystem(url).open(url, "wb"))),
         close_in_destructor,
-        close_in_finalizer_of_parquet_writer,
-        close_in_finalizer_of_archive,
     ],
 )
 def test_close_that_hides_a_failure_keeps_the_previous_file(root_url: str, write_part: Callable[[str], None]) -> None:

@@ -166,7 +166,11 @@ func fillAttributes(out *fuse.Attr, entry *client.Entry) {
 	out.Mode, out.Nlink = typeBits[entry.Type]|pbconv.EncodeMode(entry.Mode), 1
 	out.Size = uint64(max(entry.Size, int64(len(entry.LinkTarget))))
 	out.Blksize, out.Blocks = exnode.BlockSize, (out.Size+statBlockSize-1)/statBlockSize
-	out.SetTimes(&entry.ModTime, new(getModTime(entry)), new(entry.GetChangeTime()))
+	changeTime := entry.GetChangeTime()
+	if entry.IsPlaceholder() {
+		changeTime = time.Now() // so that an incremental backup tries it, and fails
+	}
+	out.SetTimes(&entry.ModTime, new(getModTime(entry)), &changeTime)
 }
 
 // getModTime adds a microsecond for each entry of an unfinished directory. Its upload has

@@ -2,6 +2,7 @@ package fileservice
 
 import (
 	"context"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -309,16 +310,14 @@ func (p *page) addPlaceholder(entry catalog.Entry) (*pb.File, error) {
 	if err != nil || len(marks) == 0 {
 		return nil, err
 	}
+	declaredSize, err := p.view.GetDeclaredSize(entry.Parent, entry.Name)
 	p.countFile(entry.Path)
+	// Sync tools and dask decide without opening a file. So it has no time, and is longer than both its source and its predecessor.
 	return &pb.File{
 		Path: []byte(entry.Path), Owner: entry.Owner, Group: entry.Group, Unreadable: !p.access.MayRead(entry),
-		Attributes: &pb.Attributes{
-			Type: pb.FileType_FILE_TYPE_FILE, Mode: entry.Attributes.GetMode(),
-			ModTimeSeconds: entry.Attributes.GetModTimeSeconds(), ModTimeNanos: entry.Attributes.GetModTimeNanos(),
-		},
-		Size:                 max(entry.Size, 1), // tar and others do not open an empty file
-		LinkRevision:         uint64(entry.LinkRevision),
-		ArrivalTimeUnixNanos: entry.ArrivalTimeUnixNanos,
-		Tree:                 &pb.Tree{Unfinished: encodeMarks(marks)},
-	}, nil
+		Attributes:   &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: entry.Attributes.GetMode()},
+		Size:         min(max(entry.Size, declaredSize), math.MaxInt64-1) + 1,
+		LinkRevision: uint64(entry.LinkRevision),
+		Tree:         &pb.Tree{Unfinished: encodeMarks(marks)},
+	}, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
@@ -124,4 +125,28 @@ func TestChangeOfTheDeclaredNamesOutdatesACachedListing(t *testing.T) {
 		require.Len(t, response.GetOutdated(), 1)
 		require.Equal(t, "/run", string(response.GetOutdated()[0].GetPath()))
 	}
+}
+
+func TestPlaceholderHasNoTimeAndIsLongerThanItsSourceAndItsPredecessor(t *testing.T) {
+	f := newFixture(t).declareNames("/run")
+	replaced := catalogtest.NewFile("/run/replaced", 1)
+	replaced.Commit.Attributes.ModTimeSeconds = 1000
+	require.Empty(t, f.saveFile(replaced).GetErrorMessage())
+	declareSizes := func(sizes ...int64) {
+		declaration := &pb.Declaration{Names: [][]byte{[]byte("new"), []byte("replaced"), []byte("unknown")}, Sizes: sizes}
+		require.Empty(t, f.saveFile(&pb.FileUpdate{Path: []byte("/run"), Declaration: declaration}).GetErrorMessage())
+	}
+	declareSizes(5, 1)
+	declareSizes(700, 1)
+	for name, expectedSize := range map[string]int64{"new": 701, "replaced": replaced.GetCommit().GetSize() + 1, "unknown": 1} {
+		response, err := f.service.Stat(f.ctx, &pb.StatRequest{Path: []byte("/run/" + name), InPlace: true})
+		require.NoError(t, err)
+		file := response.GetFile()
+		require.Equal(t, expectedSize, file.GetSize(), name)
+		require.Zero(t, file.GetAttributes().GetModTimeSeconds(), name)
+		require.Zero(t, file.GetArrivalTimeUnixNanos(), name)
+	}
+	require.Empty(t, f.saveFile(catalogtest.NewFile("/run/new", 1)).GetErrorMessage())
+	f.closeUpload()
+	require.NoError(t, f.GetView().VerifyTables(core.ListDigestedTables()))
 }

@@ -83,8 +83,8 @@ type WholeDeclaration int32
 
 const (
 	WholeDeclaration_WHOLE_DECLARATION_UNSPECIFIED WholeDeclaration = 0 // none
-	// A later output or the job's success has completed files of this attempt. That says nothing once the attempt has removed the
-	// predecessor's source, because the job may have added to it.
+	// A later output or the job's success has completed files of this attempt. That says nothing once the attempt has published the
+	// predecessor and removed its source, because the job may have added to it.
 	WholeDeclaration_WHOLE_DECLARATION_NEXT   WholeDeclaration = 1
 	WholeDeclaration_WHOLE_DECLARATION_SIGNAL WholeDeclaration = 2 // a rename or marker has completed files of this attempt
 	WholeDeclaration_WHOLE_DECLARATION_ATOMIC WholeDeclaration = 3 // the user's; even a mere subset is a new version

@@ -54,7 +54,7 @@ func (d *declarations) getDirectory(relativePath string) *declaredDirectory {
 		if relativePath != "" {
 			d.getDirectory(localsource.GetParent(relativePath))
 		}
-		d.byPath[relativePath] = &declaredDirectory{relativePath: relativePath}
+		d.byPath[relativePath] = &declaredDirectory{relativePath: relativePath, Declaration: session.Declaration{Sizes: map[string]int64{}}}
 		d.ordered = append(d.ordered, d.byPath[relativePath])
 	}
 	return d.byPath[relativePath]
@@ -92,10 +92,14 @@ func (d *declarations) addName(directoryPath, name string, isSaved bool) {
 	}
 }
 
-// addFile is addName for a regular file or a symbolic link.
-func (d *declarations) addFile(relativePath string, isSaved bool) {
-	if relativePath != "" {
-		d.addName(localsource.GetParent(relativePath), path.Base(relativePath), isSaved)
+// addFile is addName for a regular file or a symbolic link. size is 0 if it is unknown.
+func (d *declarations) addFile(relativePath string, size int64, isSaved bool) {
+	if relativePath == "" {
+		return
+	}
+	parentPath, name := localsource.GetParent(relativePath), path.Base(relativePath)
+	if d.addName(parentPath, name, isSaved); !isSaved {
+		d.getDirectory(parentPath).Sizes[name] = size
 	}
 }
 

@@ -66,11 +66,11 @@ func (t *Transaction) DeleteRow(rowKey Key) {
 	}
 }
 
-// DeleteKnownRow is DeleteRow without a lookup. The row must exist and have an empty value, or the digest will not match the rows.
-func (t *Transaction) DeleteKnownRow(rowKey Key) {
+// DeleteKnownRow is DeleteRow without a lookup. The row must exist and have value, or the digest will not match the rows.
+func (t *Transaction) DeleteKnownRow(rowKey Key, value ...byte) {
 	t.Budget.ChargeWork(1, len(rowKey))
 	if t.tracksDigest(rowKey) {
-		t.Digest.RemoveRow(rowKey, nil)
+		t.Digest.RemoveRow(rowKey, value)
 	}
 	t.Rows.RecordDeletion(rowKey)
 	t.WriteErr = cmp.Or(t.WriteErr, t.Batch.Delete(rowKey, nil))

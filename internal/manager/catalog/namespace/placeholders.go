@@ -25,7 +25,6 @@ const (
 // newUnsavedEntry returns the entry for a name in directory that has no row.
 func newUnsavedEntry(directory Entry, name string) Entry {
 	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: unsavedFileMode}
-	attributes.ModTimeSeconds = directory.Attributes.GetModTimeSeconds()
 	return Entry{Name: name, Attributes: attributes, Owner: directory.Owner, Group: directory.Group}.PlaceBelow(directory)
 }
 

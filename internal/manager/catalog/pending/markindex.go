@@ -24,6 +24,7 @@ type markedName struct {
 	upload core.UploadID
 	// isFileUpload means that name is the FileName of the mark, and not one of its missing names.
 	isFileUpload bool
+	encodedSize  []byte // the value of the row; empty, or a varint
 }
 
 func encodeMarkedNamePrefix(directory core.DirectoryID, namePrefix string) core.Key {
@@ -39,9 +40,10 @@ func (m markedName) encodeKey(directory core.DirectoryID) core.Key {
 	return rowKey
 }
 
-func decodeMarkedName(suffix, _ []byte) (markedName, error) {
+func decodeMarkedName(suffix, value []byte) (markedName, error) {
 	name, rest, _ := bytes.Cut(suffix[core.DirectoryIDSize:], []byte{0})
-	return markedName{name: string(name), upload: core.UploadID(core.DecodeInt64(rest)), isFileUpload: bytes.HasSuffix(rest[8:], []byte("f"))}, nil
+	upload, isFileUpload := core.UploadID(core.DecodeInt64(rest)), bytes.HasSuffix(rest[8:], []byte("f"))
+	return markedName{name: string(name), upload: upload, isFileUpload: isFileUpload, encodedSize: bytes.Clone(value)}, nil
 }
 
 func (r *Reader) scanMarkedNames(directory core.DirectoryID, namePrefix, firstName string) core.Scan[markedName] {
@@ -164,7 +166,7 @@ func (t *Transaction) deleteClearedNames(id core.DirectoryID) error {
 		case record != nil && !row.isFileUpload:
 			remainingCount--
 			if t.countMissingName(record, len(row.name), -1); !isRange {
-				t.DeleteKnownRow(row.encodeKey(id))
+				t.DeleteKnownRow(row.encodeKey(id), row.encodedSize...)
 			}
 		case isRange:
 			t.Budget.ChargeWork(1, len(row.name))
@@ -177,7 +179,7 @@ func (t *Transaction) deleteClearedNames(id core.DirectoryID) error {
 		t.DeleteRange(keys)
 	}
 	for _, row := range keptRows {
-		t.SetNewRow(row.encodeKey(id), nil)
+		t.SetNewRow(row.encodeKey(id), row.encodedSize)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package pending
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -106,27 +107,47 @@ func (r *Reader) IsMissing(id MarkID, name string) (bool, error) {
 	return r.Rows.HasRow(r.EncodeMissingKey(id, name))
 }
 
-// AddMissingNames adds those of names that a mark does not have yet.
-func (t *Transaction) AddMissingNames(id MarkID, names [][]byte) error {
+// AddMissingNames adds those of names that a mark does not have yet. sizes is as in [pb.Declaration].
+func (t *Transaction) AddMissingNames(id MarkID, names [][]byte, sizes ...int64) error {
 	record, err := t.EditMark(id)
 	if err != nil || len(names) == 0 {
 		return err
 	}
 	hadNames := record.GetMissingCount() > 0
 	record.IsDeclared = true
+	encodedSizes := map[string][]byte{}
+	for index, size := range sizes[:min(len(sizes), len(names))] {
+		if size > 0 && t.IsIndexed(id.Upload) {
+			encodedSizes[string(names[index])] = binary.AppendUvarint(nil, uint64(size))
+		}
+	}
 	for _, name := range slices.CompactFunc(slices.SortedFunc(slices.Values(names), bytes.Compare), bytes.Equal) {
+		rowKey, encodedSize := t.EncodeMissingKey(id, string(name)), encodedSizes[string(name)]
 		if hadNames {
 			if isMissing, err := t.IsMissing(id, string(name)); err != nil {
 				return err
 			} else if isMissing {
+				if encodedSize != nil { // a resumed upload may have found another size
+					t.SetRow(rowKey, encodedSize)
+				}
 				continue
 			}
 		}
-		t.SetNewRow(t.EncodeMissingKey(id, string(name)), nil)
+		t.SetNewRow(rowKey, encodedSize)
 		t.markIndexes.recordChange(id)
 		t.countMissingName(record, len(name), 1)
 	}
 	return t.recordMissingNamesChange(id.Directory)
+}
+
+// GetDeclaredSize returns the greatest size with which an upload has declared name in a directory, or 0.
+func (r *Reader) GetDeclaredSize(id core.DirectoryID, name string) (size int64, _ error) {
+	rows, _, err := core.Collect(r.scanMarkedNames(id, name+"\x00", ""), -1)
+	for _, row := range rows {
+		declaredSize, _ := binary.Uvarint(row.encodedSize)
+		size = max(size, int64(declaredSize))
+	}
+	return size, err
 }
 
 // recordMissingNamesChange outdates the cached listings of a directory, which show its missing names.
@@ -144,11 +165,12 @@ func (t *Transaction) DeleteMissingName(id MarkID, name string) error {
 	if err != nil || record.GetMissingCount() == 0 {
 		return err
 	}
-	isMissing, err := t.IsMissing(id, name)
+	rowKey := t.EncodeMissingKey(id, name)
+	value, isMissing, err := rowstore.Get(&t.Rows, rowKey, func(_, value []byte) ([]byte, error) { return bytes.Clone(value), nil })
 	if !isMissing {
 		return err
 	}
-	t.DeleteKnownRow(t.EncodeMissingKey(id, name))
+	t.DeleteKnownRow(rowKey, value...)
 	t.countMissingName(record, len(name), -1)
 	return t.recordMissingNamesChange(id.Directory)
 }

@@ -20,6 +20,8 @@ type Declaration struct {
 	Commit                                *pb.FileCommit
 	Names, ConfirmedNames, WithdrawnNames []string
 	Expectation                           pb.Expectation
+	// Sizes has the sizes of the files among Names, where they are known.
+	Sizes map[string]int64
 	// IsComplete states that the source has no unsaved entry but Names, whatever earlier uploads have left undeclared.
 	IsComplete bool
 	// HasUnknownNames overrides that for a source that cannot be listed, and leaves the directory unfinished.
@@ -52,6 +54,9 @@ func (d *Declaration) takeUpdate(nameLimit int) (_ *pb.FileUpdate, nameCount int
 		return taken
 	}
 	message := &pb.Declaration{WithdrawnNames: takeNames(&d.WithdrawnNames), ConfirmedNames: takeNames(&d.ConfirmedNames), Names: takeNames(&d.Names), Expectation: d.Expectation}
+	for _, name := range message.GetNames() {
+		message.Sizes = append(message.Sizes, d.Sizes[string(name)])
+	}
 	update := &pb.FileUpdate{Path: []byte(d.Path), Commit: d.Commit, Declaration: message}
 	if isLast = nameCount < nameLimit; !isLast || d.HasUnknownNames {
 		message.Names, d.IsComplete = append(message.Names, []byte(undeclaredRest)), true
