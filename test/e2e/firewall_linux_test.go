@@ -185,7 +185,7 @@ func TestHostBehindAFirewall(t *testing.T) {
 	})
 
 	t.Run("renews a login that is a day old through a silent proxy", func(t *testing.T) {
-		setFirewall(t, "192.0.2.0/28", "drop")
+		setFirewall(t, computeSiteHost, "drop")
 		node := logInOnComputeNode(t, c, "renewed")
 		credentialsPath := strings.TrimSuffix(node.user.ConfigPath, ".json") + ".pem"
 		credentials := readFixtureFile(t, "", credentialsPath)

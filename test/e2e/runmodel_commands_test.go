@@ -269,7 +269,7 @@ func (m *historyModel) savePartAsDirectory() {
 	m.t.Logf("host 0 saves its part of %s as an ordinary directory", name)
 	m.deleteOutput(name)
 	version, files := m.planVersion(name), map[string]*modelFile{}
-	version.isSignalled = true
+	version.isSignalled, version.isDirectory = true, true
 	for host := range m.disks {
 		m.writePart(version, host)
 	}

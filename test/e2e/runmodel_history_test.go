@@ -41,6 +41,8 @@ type historyVersion struct {
 	parts [][]string
 	// base is the version from which a change of one part has made it, or nil.
 	base *historyVersion
+	// isDirectory means that its path may be an ordinary directory, into which commands merge and which any output replaces.
+	isDirectory bool
 }
 
 // historyModel runs one command at a time, so only its own goroutine uses history.
@@ -94,7 +96,7 @@ func (m *historyModel) chooseNames(count int) []string {
 // choosePublishedVersion returns a published version from which the disks' files are, or nil.
 func (m *historyModel) choosePublishedVersion() *historyVersion {
 	for _, name := range m.chooseNames(len(historyNames)) {
-		if version := m.latest[name]; version != nil && m.published[name] == version.modelVersion {
+		if version := m.latest[name]; version != nil && !version.isDirectory && m.published[name] == version.modelVersion {
 			return version
 		}
 	}
