@@ -77,11 +77,21 @@ func TestOutputOutlivesAnOutdatedPlanAndStaysWithAPermanentFile(t *testing.T) {
 	require.Len(t, s.listTexts("/run/plt"), 2)
 }
 
+// startExpiringPublisher opens an upload of /run whose files get retention.
+func (s session) startExpiringPublisher(retention time.Duration) publisher {
+	response, err := s.OpenUpload(s.ctx, &pb.OpenUploadRequest{
+		Root: []byte("/run"), Source: []byte("disk"), Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true, Policy: &pb.Policy{RetentionNanos: int64(retention)},
+	}, 1<<40)
+	require.NoError(s.t, err)
+	s.token = response.GetToken()
+	s.mustSaveFile(newDirectoryUpdate("/run", 0o755))
+	return publisher{session: s, opened: response, afterStep: func() {}}
+}
+
 func TestStagedFilesDoNotExpire(t *testing.T) {
 	s := startSession(t)
-	p := s.startWatch("disk", "attempt", 0, 1)
+	p := s.startExpiringPublisher(time.Millisecond)
 	seal := p.stage("/run/plt", "a=1")
-	require.NoError(t, s.setRetention("/run", time.Millisecond))
 	s.expireAfter(2 * time.Second)
 	p.requireSeal(pb.OutputState_OUTPUT_STATE_PUBLISHED, "/run/plt", seal)
 	s.expireAfter(2 * time.Minute)

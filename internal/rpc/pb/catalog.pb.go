@@ -3833,13 +3833,14 @@ type ContentRecord struct {
 	Checksums     *Checksums             `protobuf:"bytes,13,opt,name=checksums,proto3" json:"checksums,omitempty"`
 	Additions     []*ReplicaAddition     `protobuf:"bytes,20,rep,name=additions,proto3" json:"additions,omitempty"`
 	// No content with an ID below tail_content_id had an extent from tail_offset on. Zero stands for the content's own ID.
-	TailOffset        int64      `protobuf:"varint,170,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
-	TailContentId     uint64     `protobuf:"varint,171,opt,name=tail_content_id,json=tailContentId,proto3" json:"tail_content_id,omitempty"`
-	Piece             *Piece     `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"` // of a pending content
-	RulePins          []*RulePin `protobuf:"bytes,300,rep,name=rule_pins,json=rulePins,proto3" json:"rule_pins,omitempty"`
-	FormerRuleSites   []string   `protobuf:"bytes,301,rep,name=former_rule_sites,json=formerRuleSites,proto3" json:"former_rule_sites,omitempty"`
-	RaisingTaskId     uint64     `protobuf:"varint,380,opt,name=raising_task_id,json=raisingTaskId,proto3" json:"raising_task_id,omitempty"`             // the open task that has raised k
-	FormerMinReplicas uint32     `protobuf:"varint,381,opt,name=former_min_replicas,json=formerMinReplicas,proto3" json:"former_min_replicas,omitempty"` // set with raising_task_id
+	TailOffset        int64             `protobuf:"varint,170,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
+	TailContentId     uint64            `protobuf:"varint,171,opt,name=tail_content_id,json=tailContentId,proto3" json:"tail_content_id,omitempty"`
+	Piece             *Piece            `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"` // of a pending content
+	RulePins          []*RulePin        `protobuf:"bytes,300,rep,name=rule_pins,json=rulePins,proto3" json:"rule_pins,omitempty"`
+	FormerRuleSites   []string          `protobuf:"bytes,301,rep,name=former_rule_sites,json=formerRuleSites,proto3" json:"former_rule_sites,omitempty"`
+	RaisingTaskId     uint64            `protobuf:"varint,380,opt,name=raising_task_id,json=raisingTaskId,proto3" json:"raising_task_id,omitempty"`             // the open task that has raised k
+	FormerMinReplicas uint32            `protobuf:"varint,381,opt,name=former_min_replicas,json=formerMinReplicas,proto3" json:"former_min_replicas,omitempty"` // set with raising_task_id
+	Revisions         *RequestRevisions `protobuf:"bytes,14,opt,name=revisions,proto3" json:"revisions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -4021,6 +4022,98 @@ func (x *ContentRecord) GetFormerMinReplicas() uint32 {
 	return 0
 }
 
+func (x *ContentRecord) GetRevisions() *RequestRevisions {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
+// RequestRevisions is described in replication/revisions.go.
+type RequestRevisions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Creation      uint64                 `protobuf:"varint,1,opt,name=creation,proto3" json:"creation,omitempty"`
+	Save          uint64                 `protobuf:"varint,2,opt,name=save,proto3" json:"save,omitempty"`
+	Retention     uint64                 `protobuf:"varint,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	MinReplicas   uint64                 `protobuf:"varint,4,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
+	Augment       uint64                 `protobuf:"varint,5,opt,name=augment,proto3" json:"augment,omitempty"`
+	Trim          uint64                 `protobuf:"varint,6,opt,name=trim,proto3" json:"trim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestRevisions) Reset() {
+	*x = RequestRevisions{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestRevisions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestRevisions) ProtoMessage() {}
+
+func (x *RequestRevisions) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestRevisions.ProtoReflect.Descriptor instead.
+func (*RequestRevisions) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RequestRevisions) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
+	}
+	return 0
+}
+
+func (x *RequestRevisions) GetSave() uint64 {
+	if x != nil {
+		return x.Save
+	}
+	return 0
+}
+
+func (x *RequestRevisions) GetRetention() uint64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
+func (x *RequestRevisions) GetMinReplicas() uint64 {
+	if x != nil {
+		return x.MinReplicas
+	}
+	return 0
+}
+
+func (x *RequestRevisions) GetAugment() uint64 {
+	if x != nil {
+		return x.Augment
+	}
+	return 0
+}
+
+func (x *RequestRevisions) GetTrim() uint64 {
+	if x != nil {
+		return x.Trim
+	}
+	return 0
+}
+
 type UploadRecord struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Token             *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -4050,7 +4143,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4155,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4168,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{35}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -4240,7 +4333,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4345,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4358,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{36}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RestoreRecord) GetUploadId() uint64 {
@@ -4322,7 +4415,7 @@ type RestoredPartRecord struct {
 
 func (x *RestoredPartRecord) Reset() {
 	*x = RestoredPartRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4427,7 @@ func (x *RestoredPartRecord) String() string {
 func (*RestoredPartRecord) ProtoMessage() {}
 
 func (x *RestoredPartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4347,7 +4440,7 @@ func (x *RestoredPartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredPartRecord.ProtoReflect.Descriptor instead.
 func (*RestoredPartRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{37}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RestoredPartRecord) GetRemovedRevision() uint64 {
@@ -4381,7 +4474,7 @@ type SetAuditBacklogsCommand_Backlog struct {
 
 func (x *SetAuditBacklogsCommand_Backlog) Reset() {
 	*x = SetAuditBacklogsCommand_Backlog{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4486,7 @@ func (x *SetAuditBacklogsCommand_Backlog) String() string {
 func (*SetAuditBacklogsCommand_Backlog) ProtoMessage() {}
 
 func (x *SetAuditBacklogsCommand_Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4527,7 @@ type ExpireFilesCommand_Output struct {
 
 func (x *ExpireFilesCommand_Output) Reset() {
 	*x = ExpireFilesCommand_Output{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4446,7 +4539,7 @@ func (x *ExpireFilesCommand_Output) String() string {
 func (*ExpireFilesCommand_Output) ProtoMessage() {}
 
 func (x *ExpireFilesCommand_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4497,7 +4590,7 @@ type PurgeTrashCommand_Shortage struct {
 
 func (x *PurgeTrashCommand_Shortage) Reset() {
 	*x = PurgeTrashCommand_Shortage{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4509,7 +4602,7 @@ func (x *PurgeTrashCommand_Shortage) String() string {
 func (*PurgeTrashCommand_Shortage) ProtoMessage() {}
 
 func (x *PurgeTrashCommand_Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4649,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4568,7 +4661,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4712,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4724,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4815,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4734,7 +4827,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4788,7 +4881,7 @@ type RecordHeartbeatsCommand_Heartbeat struct {
 
 func (x *RecordHeartbeatsCommand_Heartbeat) Reset() {
 	*x = RecordHeartbeatsCommand_Heartbeat{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +4893,7 @@ func (x *RecordHeartbeatsCommand_Heartbeat) String() string {
 func (*RecordHeartbeatsCommand_Heartbeat) ProtoMessage() {}
 
 func (x *RecordHeartbeatsCommand_Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +4938,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +4950,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4932,7 +5025,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4944,7 +5037,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5078,7 @@ type Summary_Group struct {
 
 func (x *Summary_Group) Reset() {
 	*x = Summary_Group{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[47]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5090,7 @@ func (x *Summary_Group) String() string {
 func (*Summary_Group) ProtoMessage() {}
 
 func (x *Summary_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[47]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5418,7 +5511,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12!\n" +
-	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\x94\x06\n" +
+	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xd0\x06\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -5443,7 +5536,15 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\trule_pins\x18\xac\x02 \x03(\v2\x13.depotfs.v1.RulePinR\brulePins\x12+\n" +
 	"\x11former_rule_sites\x18\xad\x02 \x03(\tR\x0fformerRuleSites\x12'\n" +
 	"\x0fraising_task_id\x18\xfc\x02 \x01(\x04R\rraisingTaskId\x12/\n" +
-	"\x13former_min_replicas\x18\xfd\x02 \x01(\rR\x11formerMinReplicas\"\xab\x06\n" +
+	"\x13former_min_replicas\x18\xfd\x02 \x01(\rR\x11formerMinReplicas\x12:\n" +
+	"\trevisions\x18\x0e \x01(\v2\x1c.depotfs.v1.RequestRevisionsR\trevisions\"\xb1\x01\n" +
+	"\x10RequestRevisions\x12\x1a\n" +
+	"\bcreation\x18\x01 \x01(\x04R\bcreation\x12\x12\n" +
+	"\x04save\x18\x02 \x01(\x04R\x04save\x12\x1c\n" +
+	"\tretention\x18\x03 \x01(\x04R\tretention\x12!\n" +
+	"\fmin_replicas\x18\x04 \x01(\x04R\vminReplicas\x12\x18\n" +
+	"\aaugment\x18\x05 \x01(\x04R\aaugment\x12\x12\n" +
+	"\x04trim\x18\x06 \x01(\x04R\x04trim\"\xab\x06\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -5494,7 +5595,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                           // 0: depotfs.v1.Command
 	(*CommandResult)(nil),                     // 1: depotfs.v1.CommandResult
@@ -5531,101 +5632,102 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*TombstoneRecord)(nil),                   // 32: depotfs.v1.TombstoneRecord
 	(*Ancestor)(nil),                          // 33: depotfs.v1.Ancestor
 	(*ContentRecord)(nil),                     // 34: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),                      // 35: depotfs.v1.UploadRecord
-	(*RestoreRecord)(nil),                     // 36: depotfs.v1.RestoreRecord
-	(*RestoredPartRecord)(nil),                // 37: depotfs.v1.RestoredPartRecord
-	(*SetAuditBacklogsCommand_Backlog)(nil),   // 38: depotfs.v1.SetAuditBacklogsCommand.Backlog
-	(*ExpireFilesCommand_Output)(nil),         // 39: depotfs.v1.ExpireFilesCommand.Output
-	(*PurgeTrashCommand_Shortage)(nil),        // 40: depotfs.v1.PurgeTrashCommand.Shortage
-	(*DequeueFreesCommand_Batch)(nil),         // 41: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),                 // 42: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),                 // 43: depotfs.v1.Format1Space.Site
-	(*RecordHeartbeatsCommand_Heartbeat)(nil), // 44: depotfs.v1.RecordHeartbeatsCommand.Heartbeat
-	(*Summary_User)(nil),                      // 45: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),                     // 46: depotfs.v1.Summary.Marks
-	(*Summary_Group)(nil),                     // 47: depotfs.v1.Summary.Group
-	(*Settings)(nil),                          // 48: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),              // 49: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),                       // 50: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),                     // 51: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),               // 52: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),               // 53: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),               // 54: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),                 // 55: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),                 // 56: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),                // 57: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),               // 58: depotfs.v1.AbortUploadsRequest
-	(*FinishRunRequest)(nil),                  // 59: depotfs.v1.FinishRunRequest
-	(*MarkReplicasCommand)(nil),               // 60: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),                // 61: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),             // 62: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),               // 63: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),            // 64: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),                // 65: depotfs.v1.SetDrainingRequest
-	(*StartTaskRequest)(nil),                  // 66: depotfs.v1.StartTaskRequest
-	(*CancelTaskRequest)(nil),                 // 67: depotfs.v1.CancelTaskRequest
-	(*AdvanceTaskCommand)(nil),                // 68: depotfs.v1.AdvanceTaskCommand
-	(*UpdateTaskCommand)(nil),                 // 69: depotfs.v1.UpdateTaskCommand
-	(*AddRuleRequest)(nil),                    // 70: depotfs.v1.AddRuleRequest
-	(*RemoveRuleRequest)(nil),                 // 71: depotfs.v1.RemoveRuleRequest
-	(*Principal)(nil),                         // 72: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),                // 73: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                     // 74: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),            // 75: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                   // 76: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),            // 77: depotfs.v1.ChangeUserGroupRequest
-	(*ConfigureUserGroupRequest)(nil),         // 78: depotfs.v1.ConfigureUserGroupRequest
-	(*RecordReadsCommand)(nil),                // 79: depotfs.v1.RecordReadsCommand
-	(*ReleaseHoldRequest)(nil),                // 80: depotfs.v1.ReleaseHoldRequest
-	(*RecordBackupRequest)(nil),               // 81: depotfs.v1.RecordBackupRequest
-	(*FinishRestoreRequest)(nil),              // 82: depotfs.v1.FinishRestoreRequest
-	(*ReleasePathsRequest)(nil),               // 83: depotfs.v1.ReleasePathsRequest
-	(*ConfirmModesRequest)(nil),               // 84: depotfs.v1.ConfirmModesRequest
-	(*RepeatRevocationsCommand)(nil),          // 85: depotfs.v1.RepeatRevocationsCommand
-	(*MakeDirectoryResponse)(nil),             // 86: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                      // 87: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                    // 88: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),              // 89: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),              // 90: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),              // 91: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),                // 92: depotfs.v1.EmptyTrashResponse
-	(*FinishRestoreResponse)(nil),             // 93: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsResponse)(nil),              // 94: depotfs.v1.ReleasePathsResponse
-	(*OpenUploadResponse)(nil),                // 95: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),                 // 96: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),               // 97: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),              // 98: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),                 // 99: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),              // 100: depotfs.v1.ChangePolicyResponse
-	(*RuleInfo)(nil),                          // 101: depotfs.v1.RuleInfo
-	(*RemoveRuleResponse)(nil),                // 102: depotfs.v1.RemoveRuleResponse
-	(*OpenUploadRequest)(nil),                 // 103: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),               // 104: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                       // 105: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                        // 106: depotfs.v1.FileUpdate
-	(*Confirmation)(nil),                      // 107: depotfs.v1.Confirmation
-	(*UploadCompletion)(nil),                  // 108: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),                // 109: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                            // 110: depotfs.v1.Demand
-	(*Depot)(nil),                             // 111: depotfs.v1.Depot
-	(*Attributes)(nil),                        // 112: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                      // 113: depotfs.v1.OutputRecord
-	(*PartFailure)(nil),                       // 114: depotfs.v1.PartFailure
-	(*PartProgress)(nil),                      // 115: depotfs.v1.PartProgress
-	(*Policy)(nil),                            // 116: depotfs.v1.Policy
-	(*Checksums)(nil),                         // 117: depotfs.v1.Checksums
-	(*Piece)(nil),                             // 118: depotfs.v1.Piece
-	(*RulePin)(nil),                           // 119: depotfs.v1.RulePin
-	(UploadKind)(0),                           // 120: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                    // 121: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                         // 122: depotfs.v1.UploadRun
-	(*Shard)(nil),                             // 123: depotfs.v1.Shard
-	(*TreeRestore)(nil),                       // 124: depotfs.v1.TreeRestore
+	(*RequestRevisions)(nil),                  // 35: depotfs.v1.RequestRevisions
+	(*UploadRecord)(nil),                      // 36: depotfs.v1.UploadRecord
+	(*RestoreRecord)(nil),                     // 37: depotfs.v1.RestoreRecord
+	(*RestoredPartRecord)(nil),                // 38: depotfs.v1.RestoredPartRecord
+	(*SetAuditBacklogsCommand_Backlog)(nil),   // 39: depotfs.v1.SetAuditBacklogsCommand.Backlog
+	(*ExpireFilesCommand_Output)(nil),         // 40: depotfs.v1.ExpireFilesCommand.Output
+	(*PurgeTrashCommand_Shortage)(nil),        // 41: depotfs.v1.PurgeTrashCommand.Shortage
+	(*DequeueFreesCommand_Batch)(nil),         // 42: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),                 // 43: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),                 // 44: depotfs.v1.Format1Space.Site
+	(*RecordHeartbeatsCommand_Heartbeat)(nil), // 45: depotfs.v1.RecordHeartbeatsCommand.Heartbeat
+	(*Summary_User)(nil),                      // 46: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),                     // 47: depotfs.v1.Summary.Marks
+	(*Summary_Group)(nil),                     // 48: depotfs.v1.Summary.Group
+	(*Settings)(nil),                          // 49: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),              // 50: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),                       // 51: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),                     // 52: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),               // 53: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),               // 54: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),               // 55: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),                 // 56: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),                 // 57: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),                // 58: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),               // 59: depotfs.v1.AbortUploadsRequest
+	(*FinishRunRequest)(nil),                  // 60: depotfs.v1.FinishRunRequest
+	(*MarkReplicasCommand)(nil),               // 61: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),                // 62: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),             // 63: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),               // 64: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),            // 65: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),                // 66: depotfs.v1.SetDrainingRequest
+	(*StartTaskRequest)(nil),                  // 67: depotfs.v1.StartTaskRequest
+	(*CancelTaskRequest)(nil),                 // 68: depotfs.v1.CancelTaskRequest
+	(*AdvanceTaskCommand)(nil),                // 69: depotfs.v1.AdvanceTaskCommand
+	(*UpdateTaskCommand)(nil),                 // 70: depotfs.v1.UpdateTaskCommand
+	(*AddRuleRequest)(nil),                    // 71: depotfs.v1.AddRuleRequest
+	(*RemoveRuleRequest)(nil),                 // 72: depotfs.v1.RemoveRuleRequest
+	(*Principal)(nil),                         // 73: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),                // 74: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                     // 75: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),            // 76: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                   // 77: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),            // 78: depotfs.v1.ChangeUserGroupRequest
+	(*ConfigureUserGroupRequest)(nil),         // 79: depotfs.v1.ConfigureUserGroupRequest
+	(*RecordReadsCommand)(nil),                // 80: depotfs.v1.RecordReadsCommand
+	(*ReleaseHoldRequest)(nil),                // 81: depotfs.v1.ReleaseHoldRequest
+	(*RecordBackupRequest)(nil),               // 82: depotfs.v1.RecordBackupRequest
+	(*FinishRestoreRequest)(nil),              // 83: depotfs.v1.FinishRestoreRequest
+	(*ReleasePathsRequest)(nil),               // 84: depotfs.v1.ReleasePathsRequest
+	(*ConfirmModesRequest)(nil),               // 85: depotfs.v1.ConfirmModesRequest
+	(*RepeatRevocationsCommand)(nil),          // 86: depotfs.v1.RepeatRevocationsCommand
+	(*MakeDirectoryResponse)(nil),             // 87: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                      // 88: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                    // 89: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),              // 90: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),              // 91: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),              // 92: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),                // 93: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),             // 94: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),              // 95: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),                // 96: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),                 // 97: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),               // 98: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),              // 99: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),                 // 100: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),              // 101: depotfs.v1.ChangePolicyResponse
+	(*RuleInfo)(nil),                          // 102: depotfs.v1.RuleInfo
+	(*RemoveRuleResponse)(nil),                // 103: depotfs.v1.RemoveRuleResponse
+	(*OpenUploadRequest)(nil),                 // 104: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),               // 105: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                       // 106: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                        // 107: depotfs.v1.FileUpdate
+	(*Confirmation)(nil),                      // 108: depotfs.v1.Confirmation
+	(*UploadCompletion)(nil),                  // 109: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),                // 110: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                            // 111: depotfs.v1.Demand
+	(*Depot)(nil),                             // 112: depotfs.v1.Depot
+	(*Attributes)(nil),                        // 113: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                      // 114: depotfs.v1.OutputRecord
+	(*PartFailure)(nil),                       // 115: depotfs.v1.PartFailure
+	(*PartProgress)(nil),                      // 116: depotfs.v1.PartProgress
+	(*Policy)(nil),                            // 117: depotfs.v1.Policy
+	(*Checksums)(nil),                         // 118: depotfs.v1.Checksums
+	(*Piece)(nil),                             // 119: depotfs.v1.Piece
+	(*RulePin)(nil),                           // 120: depotfs.v1.RulePin
+	(UploadKind)(0),                           // 121: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                    // 122: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                         // 123: depotfs.v1.UploadRun
+	(*Shard)(nil),                             // 124: depotfs.v1.Shard
+	(*TreeRestore)(nil),                       // 125: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	14,  // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	48,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	49,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,   // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,   // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	7,   // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -5633,129 +5735,130 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	9,   // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	10,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	12,  // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	49,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	50,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	51,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	52,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	53,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	54,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	55,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	56,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	50,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	51,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	52,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	53,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	54,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	55,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	56,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	57,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	16,  // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	17,  // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
 	19,  // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	57,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	58,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	20,  // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	58,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	59,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
+	59,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	60,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
 	18,  // 25: depotfs.v1.Command.record_heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand
-	60,  // 26: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	61,  // 27: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	62,  // 28: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	63,  // 29: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	64,  // 30: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	65,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	61,  // 26: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	62,  // 27: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	63,  // 28: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	64,  // 29: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	65,  // 30: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	66,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,   // 32: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
 	6,   // 33: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
-	66,  // 34: depotfs.v1.Command.start_task:type_name -> depotfs.v1.StartTaskRequest
-	67,  // 35: depotfs.v1.Command.cancel_task:type_name -> depotfs.v1.CancelTaskRequest
-	68,  // 36: depotfs.v1.Command.advance_task:type_name -> depotfs.v1.AdvanceTaskCommand
-	69,  // 37: depotfs.v1.Command.update_task:type_name -> depotfs.v1.UpdateTaskCommand
-	70,  // 38: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
-	71,  // 39: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
-	72,  // 40: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	73,  // 41: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	74,  // 42: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	75,  // 43: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	76,  // 44: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	77,  // 45: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	78,  // 46: depotfs.v1.Command.configure_user_group:type_name -> depotfs.v1.ConfigureUserGroupRequest
-	79,  // 47: depotfs.v1.Command.record_reads:type_name -> depotfs.v1.RecordReadsCommand
-	80,  // 48: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	81,  // 49: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
-	82,  // 50: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
-	83,  // 51: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
-	84,  // 52: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
-	85,  // 53: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
+	67,  // 34: depotfs.v1.Command.start_task:type_name -> depotfs.v1.StartTaskRequest
+	68,  // 35: depotfs.v1.Command.cancel_task:type_name -> depotfs.v1.CancelTaskRequest
+	69,  // 36: depotfs.v1.Command.advance_task:type_name -> depotfs.v1.AdvanceTaskCommand
+	70,  // 37: depotfs.v1.Command.update_task:type_name -> depotfs.v1.UpdateTaskCommand
+	71,  // 38: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
+	72,  // 39: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
+	73,  // 40: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	74,  // 41: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	75,  // 42: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	76,  // 43: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	77,  // 44: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	78,  // 45: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	79,  // 46: depotfs.v1.Command.configure_user_group:type_name -> depotfs.v1.ConfigureUserGroupRequest
+	80,  // 47: depotfs.v1.Command.record_reads:type_name -> depotfs.v1.RecordReadsCommand
+	81,  // 48: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	82,  // 49: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
+	83,  // 50: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
+	84,  // 51: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
+	85,  // 52: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
+	86,  // 53: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
 	8,   // 54: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
 	11,  // 55: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	86,  // 56: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	87,  // 57: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	88,  // 58: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	89,  // 59: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	90,  // 60: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	91,  // 61: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	92,  // 62: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	93,  // 63: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
-	94,  // 64: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
-	95,  // 65: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	96,  // 66: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	97,  // 67: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	98,  // 68: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	99,  // 69: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	100, // 70: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	101, // 71: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
-	102, // 72: depotfs.v1.CommandResult.remove_rule:type_name -> depotfs.v1.RemoveRuleResponse
-	72,  // 73: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	87,  // 56: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	88,  // 57: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	89,  // 58: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	90,  // 59: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	91,  // 60: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	92,  // 61: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	93,  // 62: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	94,  // 63: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	95,  // 64: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	96,  // 65: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	97,  // 66: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	98,  // 67: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	99,  // 68: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	100, // 69: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	101, // 70: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	102, // 71: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
+	103, // 72: depotfs.v1.CommandResult.remove_rule:type_name -> depotfs.v1.RemoveRuleResponse
+	73,  // 73: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
 	24,  // 74: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	38,  // 75: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
-	39,  // 76: depotfs.v1.ExpireFilesCommand.outputs:type_name -> depotfs.v1.ExpireFilesCommand.Output
-	40,  // 77: depotfs.v1.PurgeTrashCommand.shortage:type_name -> depotfs.v1.PurgeTrashCommand.Shortage
-	41,  // 78: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	41,  // 79: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	42,  // 80: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	43,  // 81: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	103, // 82: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	39,  // 75: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	40,  // 76: depotfs.v1.ExpireFilesCommand.outputs:type_name -> depotfs.v1.ExpireFilesCommand.Output
+	41,  // 77: depotfs.v1.PurgeTrashCommand.shortage:type_name -> depotfs.v1.PurgeTrashCommand.Shortage
+	42,  // 78: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	42,  // 79: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	43,  // 80: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	44,  // 81: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	104, // 82: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
 	15,  // 83: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	104, // 84: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	105, // 84: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
 	15,  // 85: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	44,  // 86: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
-	105, // 87: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	106, // 88: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	107, // 89: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	108, // 90: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	109, // 91: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	107, // 92: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	48,  // 93: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	45,  // 86: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
+	106, // 87: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	107, // 88: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	108, // 89: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	109, // 90: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	110, // 91: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	108, // 92: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	49,  // 93: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
 	22,  // 94: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	110, // 95: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	110, // 96: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	111, // 97: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	112, // 98: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	113, // 99: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	111, // 95: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	111, // 96: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	112, // 97: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	113, // 98: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	114, // 99: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
 	28,  // 100: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
 	27,  // 101: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	45,  // 102: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	47,  // 103: depotfs.v1.Summary.groups:type_name -> depotfs.v1.Summary.Group
-	110, // 104: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	46,  // 105: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	46,  // 102: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	48,  // 103: depotfs.v1.Summary.groups:type_name -> depotfs.v1.Summary.Group
+	111, // 104: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	47,  // 105: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
 	33,  // 106: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
 	31,  // 107: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
 	29,  // 108: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
 	25,  // 109: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
 	30,  // 110: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	114, // 111: depotfs.v1.TombstoneRecord.part_failure:type_name -> depotfs.v1.PartFailure
-	115, // 112: depotfs.v1.TombstoneRecord.part_progress:type_name -> depotfs.v1.PartProgress
-	116, // 113: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	117, // 114: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	115, // 111: depotfs.v1.TombstoneRecord.part_failure:type_name -> depotfs.v1.PartFailure
+	116, // 112: depotfs.v1.TombstoneRecord.part_progress:type_name -> depotfs.v1.PartProgress
+	117, // 113: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	118, // 114: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
 	23,  // 115: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	118, // 116: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
-	119, // 117: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
-	105, // 118: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	116, // 119: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	120, // 120: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	121, // 121: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 122: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	122, // 123: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	123, // 124: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
-	124, // 125: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	105, // 126: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
-	121, // 127: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
-	128, // [128:128] is the sub-list for method output_type
-	128, // [128:128] is the sub-list for method input_type
-	128, // [128:128] is the sub-list for extension type_name
-	128, // [128:128] is the sub-list for extension extendee
-	0,   // [0:128] is the sub-list for field type_name
+	119, // 116: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
+	120, // 117: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
+	35,  // 118: depotfs.v1.ContentRecord.revisions:type_name -> depotfs.v1.RequestRevisions
+	106, // 119: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	117, // 120: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	121, // 121: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	122, // 122: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 123: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	123, // 124: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	124, // 125: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
+	125, // 126: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	106, // 127: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
+	122, // 128: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
+	129, // [129:129] is the sub-list for method output_type
+	129, // [129:129] is the sub-list for method input_type
+	129, // [129:129] is the sub-list for extension type_name
+	129, // [129:129] is the sub-list for extension extendee
+	0,   // [0:129] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -5852,14 +5955,14 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_Enroll)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
-	file_depotfs_v1_catalog_proto_msgTypes[43].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -161,7 +161,8 @@ type TaskRecord struct {
 	IsOwnerAdmin       bool                   `protobuf:"varint,6,opt,name=is_owner_admin,json=isOwnerAdmin,proto3" json:"is_owner_admin,omitempty"`
 	StartTimeUnixNanos int64                  `protobuf:"fixed64,7,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"`
 	EndTimeUnixNanos   int64                  `protobuf:"fixed64,8,opt,name=end_time_unix_nanos,json=endTimeUnixNanos,proto3" json:"end_time_unix_nanos,omitempty"`
-	Path               []byte                 `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"` // as at the start
+	StartRevision      uint64                 `protobuf:"varint,23,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"` // later requests take precedence; zero before format 6, and for rules and drains
+	Path               []byte                 `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`                                          // as at the start
 	Change             *PolicyChange          `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"`
 	DryRun             bool                   `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"` // the task ends after the check
 	Depots             *DepotSelection        `protobuf:"bytes,12,opt,name=depots,proto3" json:"depots,omitempty"`                // of a drain
@@ -264,6 +265,13 @@ func (x *TaskRecord) GetStartTimeUnixNanos() int64 {
 func (x *TaskRecord) GetEndTimeUnixNanos() int64 {
 	if x != nil {
 		return x.EndTimeUnixNanos
+	}
+	return 0
+}
+
+func (x *TaskRecord) GetStartRevision() uint64 {
+	if x != nil {
+		return x.StartRevision
 	}
 	return 0
 }
@@ -1195,7 +1203,7 @@ var File_depotfs_v1_tasks_proto protoreflect.FileDescriptor
 const file_depotfs_v1_tasks_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/tasks.proto\x12\n" +
-	"depotfs.v1\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x16depotfs/v1/space.proto\"\x8e\a\n" +
+	"depotfs.v1\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x16depotfs/v1/space.proto\"\xb5\a\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
@@ -1205,7 +1213,8 @@ const file_depotfs_v1_tasks_proto_rawDesc = "" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12$\n" +
 	"\x0eis_owner_admin\x18\x06 \x01(\bR\fisOwnerAdmin\x121\n" +
 	"\x15start_time_unix_nanos\x18\a \x01(\x10R\x12startTimeUnixNanos\x12-\n" +
-	"\x13end_time_unix_nanos\x18\b \x01(\x10R\x10endTimeUnixNanos\x12\x12\n" +
+	"\x13end_time_unix_nanos\x18\b \x01(\x10R\x10endTimeUnixNanos\x12%\n" +
+	"\x0estart_revision\x18\x17 \x01(\x04R\rstartRevision\x12\x12\n" +
 	"\x04path\x18\t \x01(\fR\x04path\x120\n" +
 	"\x06change\x18\n" +
 	" \x01(\v2\x18.depotfs.v1.PolicyChangeR\x06change\x12\x17\n" +

@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -30,6 +31,7 @@ type Content struct {
 	Version exnode.Version
 	// PolicyVersion is the same, not counting changes to replicas.
 	PolicyVersion exnode.Version
+	Revisions     RequestRevisions
 	Upload        core.UploadID // zero once the file is saved
 	// Additions says who asked for the replicas above k. The owner is charged for any others.
 	Additions []accounting.ReplicaAddition
@@ -63,6 +65,7 @@ func DecodeContent(suffix, value []byte) (Content, error) {
 		ExpiresAt:     core.Time(record.GetExpiryTime()),
 		Version:       exnode.Version(record.GetVersion()),
 		PolicyVersion: exnode.Version(record.GetPolicyVersion()),
+		Revisions:     decodeRequestRevisions(record.GetRevisions()),
 		Upload:        core.UploadID(record.GetUploadId()),
 		Additions:     DecodeAdditions(record.GetAdditions()),
 		Checksums:     record.GetChecksums(),
@@ -121,6 +124,7 @@ func (t *Transaction) WriteContent(content *Content) {
 		ExpiryTime:    int64(content.ExpiresAt),
 		Version:       uint64(content.Version),
 		PolicyVersion: uint64(content.PolicyVersion),
+		Revisions:     content.Revisions.encode(),
 		UploadId:      uint64(content.Upload),
 		Additions:     EncodeAdditions(content.Additions),
 		Checksums:     content.Checksums,
@@ -204,6 +208,11 @@ func (t *Transaction) SetExpiryTime(content *Content, expiresAt core.Time) {
 	} else {
 		t.SetRow(EncodeExpiryKey(*content), nil)
 	}
+}
+
+// OutlivesRetention reports whether expiresAt, which is zero for never, is after the end of a retention that starts now.
+func (r *Reader) OutlivesRetention(expiresAt core.Time, retention time.Duration) bool {
+	return retention > 0 && (expiresAt == 0 || expiresAt > r.ComputeExpiryTime(retention))
 }
 
 // TailOrigin says that no content with an ID below content had an extent of the file from offset on.

@@ -98,11 +98,23 @@ func (t *Transaction) inheritPolicy(content *replication.Content, commit *pb.Fil
 		t.reportLostExpiry(replaced, content.Policy)
 		content.Policy = content.Policy.Inherit(replaced.Policy, commit.GetSetsMinReplicas())
 		content.Additions = replication.FitAdditions(replaced.Additions, content.Policy)
+		t.inheritRevisions(content, commit, replaced)
 	}
 	if existing == nil {
 		return replication.Content{}, err
 	}
 	return replaced, err
+}
+
+// inheritRevisions accompanies the inheritance of the policy of replaced.
+func (t *Transaction) inheritRevisions(content *replication.Content, commit *pb.FileCommit, replaced replication.Content) {
+	if replaced.ID == 0 || t.PredatesFormat(6) {
+		return
+	}
+	content.Revisions.Creation = t.Revision()
+	if content.Revisions = content.Revisions.Inherit(replaced.Revisions); commit.GetSetsMinReplicas() {
+		content.Revisions.MinReplicas = t.Revision()
+	}
 }
 
 // commitContent saves a pending content if all its extents pass the health check. Otherwise it
@@ -211,7 +223,9 @@ func (t *Transaction) publishContent(content *replication.Content, commit *pb.Fi
 	if err != nil {
 		return err
 	}
-	content.Checksums = commit.GetChecksums()
+	if content.Checksums = commit.GetChecksums(); content.Revisions.Creation == 0 && !t.PredatesFormat(6) {
+		content.Revisions.Creation = t.Revision()
+	}
 	t.setRetention(content, content.Policy.Retention, unchanged)
 	t.LinkContent(content, entry)
 	return nil
@@ -232,6 +246,11 @@ func chooseAttributes(commit *pb.FileCommit, replaced *namespace.Entry) *pb.Attr
 func (t *Transaction) setRetention(content *replication.Content, retention time.Duration, unchanged replication.Content) {
 	if t.IsFormat1Command {
 		unchanged = replication.Content{}
+	}
+	if revisions := &content.Revisions; revisions.Creation != t.Revision() && !t.PredatesFormat(6) {
+		if revisions.Save, revisions.Retention = t.Revision(), t.Revision(); unchanged.ID != 0 && retention > 0 {
+			revisions.Retention = unchanged.Revisions.Retention // an earlier task may still extend its life
+		}
 	}
 	if unchanged.ID != 0 && unchanged.ExpiresAt == 0 {
 		retention = 0

@@ -59,6 +59,7 @@ func (t *Transaction) ConcatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 			content.Policy = content.Policy.Inherit(replaced.Policy, true)
 			content.Policy.TargetReplicas = max(content.Policy.TargetReplicas, source.Policy.TargetReplicas, replaced.Policy.TargetReplicas)
 			content.Additions = replication.FitAdditions(replaced.Additions, content.Policy)
+			t.inheritRevisions(&content, commit, replaced)
 		}
 		if source.Path == path {
 			destination.Existing, destination.Unlinked = nil, destination.Existing

@@ -35,7 +35,7 @@ func (t *Transaction) checkPrefix(commit *pb.FileCommit, existing *namespace.Ent
 	if replaced.ID == 0 || replaced.ID != exnode.ContentID(commit.GetPrefixContentId()) || !t.MayModify(existing.Owner) {
 		return nil, core.Reject(connect.CodeFailedPrecondition, "the prefix, content %d, is not the caller's file at this path", commit.GetPrefixContentId())
 	}
-	if !t.PredatesFormat(4) && (t.IsOnlyCopy(existing) || t.outlivesRetention(replaced, retention)) {
+	if !t.PredatesFormat(4) && (t.IsOnlyCopy(existing) || t.OutlivesRetention(replaced.ExpiresAt, retention)) {
 		return nil, core.Reject(connect.CodeFailedPrecondition, "the prefix, content %d, has no source or would outlive the new content", replaced.ID)
 	}
 	prefix, hasMore, err := core.Collect(t.scanPrefix(commit), replication.MaxConcatenatedExtents)
@@ -78,11 +78,6 @@ func estimateMovedRows(extents []replication.Extent) (rowCount int) {
 		rowCount += rowsPerExtent + 2*(len(extent.Replicas)+recordBytes/core.BytesPerCountedRow)
 	}
 	return rowCount
-}
-
-// outlivesRetention reports whether a saved content expires after one that is committed now with retention.
-func (t *Transaction) outlivesRetention(content replication.Content, retention time.Duration) bool {
-	return retention > 0 && (content.ExpiresAt == 0 || content.ExpiresAt > t.ComputeExpiryTime(retention))
 }
 
 // takeOverPrefix moves prefix to content, and deletes the replaced file. Only its tail, if any, goes to the trash.

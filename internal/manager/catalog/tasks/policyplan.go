@@ -22,6 +22,7 @@ type PolicyEditor struct {
 	change replication.PolicyChange
 
 	ifVersion *uint64
+	order     taskOrder
 }
 
 // NewPolicyEditor returns the editor for a change. A nil caller is a manager, which may change any file.
@@ -44,6 +45,8 @@ func (e PolicyEditor) IsInEffect(file namespace.File) bool {
 func (e PolicyEditor) editFile(file namespace.File, onlineSites, ruleSites []exnode.Site) (_ replication.Content, err error) {
 	if e.change.IsPolicySet() {
 		return e.setFilePolicy(file, onlineSites)
+	} else if e.order.isOverridden(e.change, file.Content) && (!e.change.IsTrim || e.mayWrite(file)) {
+		return file.Content, nil
 	}
 	var usedSites, completeSites []exnode.Site
 	if len(e.change.Sites) > 0 {
@@ -69,6 +72,11 @@ func (e PolicyEditor) editFile(file namespace.File, onlineSites, ruleSites []exn
 		policy, err = e.change.AugmentAsReader(file.Content, user, completeSites, onlineSites)
 	}
 	content := file.Content
+	if revisions := &content.Revisions; !e.change.IsTrim {
+		revisions.Augment = max(revisions.Augment, e.order.start)
+	} else if e.mayWrite(file) {
+		revisions.Trim = max(revisions.Trim, e.order.start)
+	}
 	if e.reader.PredatesFormat(4) || e.change.IsTrim && e.mayWrite(file) {
 		content.SetPolicy(policy, e.caller.GetName())
 	} else {
@@ -137,7 +145,9 @@ func (e PolicyEditor) planPage(files core.Scan[namespace.File], onlineSiteNames 
 		if err != nil {
 			return page, err
 		}
-		rowCount, page.edits = rowCount+1+file.ExtentCount, append(page.edits, edit)
+		if edit.isChanged || !e.order.precedes(getSaveRevision(file)) { // a later save that keeps its policy does not override the task
+			rowCount, page.edits = rowCount+1+file.ExtentCount, append(page.edits, edit)
+		}
 	}
 	var pageCharges accounting.Charges
 	for _, content := range page.listChanged() {

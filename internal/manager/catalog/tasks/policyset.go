@@ -35,21 +35,26 @@ func checkPolicySet(request *pb.StartTaskRequest, root namespace.Entry) error {
 // setFilePolicy is editFile for a change of k or of the retention.
 func (e PolicyEditor) setFilePolicy(file namespace.File, onlineSites []exnode.Site) (replication.Content, error) {
 	content, policy := file.Content, file.Policy
-	if err := e.access.CheckWrite(file.Entry); err != nil {
+	change, err := e.narrowPolicySet(file)
+	if err := cmp.Or(e.access.CheckWrite(file.Entry), err); err != nil {
 		return content, err
 	}
-	if k := e.change.MinReplicas; k > 0 {
+	if k := change.MinReplicas; k > 0 {
 		if siteCount := len(exnode.SubtractSites(onlineSites, policy.ExcludedSites)); k > max(policy.MinReplicas, siteCount) {
 			return content, core.Reject(connect.CodeResourceExhausted,
 				"%d replicas need %d sites, but only %d are online and not excluded from %q by a trim", k, k, siteCount, file.Path)
 		}
 		// Added replicas stay above a lower k, and count toward a higher one. The caller pays for the pins that a lower k no longer covers.
 		content.Policy.MinReplicas, content.Policy.TargetReplicas = k, max(k, policy.TargetReplicas-max(0, policy.MinReplicas-k))
+		if content.Revisions.MinReplicas = e.order.start; e.order.precedes(content.Revisions.Augment) { // which may have relied on the former k
+			content.Policy.TargetReplicas = max(k, policy.TargetReplicas)
+		}
 		policy = content.Policy
 		policy.TargetReplicas = max(policy.TargetReplicas, len(policy.PinnedSites))
 		content.SetPolicy(policy, e.caller.GetName())
 	}
-	if nanos := e.change.RetentionNanos; nanos != nil {
+	if nanos := change.RetentionNanos; nanos != nil {
+		content.Revisions.Retention = e.order.start
 		if content.Policy.Retention, content.ExpiresAt = time.Duration(*nanos), 0; *nanos > 0 {
 			content.ExpiresAt = e.reader.ComputeExpiryTime(content.Policy.Retention)
 		}

@@ -124,6 +124,10 @@ func (r *Reader) findTaskRootPath(task *pb.TaskRecord) (string, error) {
 
 // planTaskPage returns the page of a task's tree that starts at cursor.
 func (r *Reader) planTaskPage(task *pb.TaskRecord, root namespace.Entry, cursor []byte, onlineSites []string) (policyPage, error) {
+	order, root, err := r.newTaskOrder(task, root)
+	if err != nil {
+		return policyPage{}, err
+	}
 	var nextKey string
 	start, entryCount := root.SortKey()+string(cursor), 0
 	walk := namespace.Walk{Start: start, Seek: func(sortKey string) (string, bool) {
@@ -142,13 +146,14 @@ func (r *Reader) planTaskPage(task *pb.TaskRecord, root namespace.Entry, cursor 
 		}
 	}
 	editor := r.NewPolicyEditor(GetTaskOwner(task), task.GetChange())
+	editor.order = order
 	page, err := editor.planPage(func(yield func(namespace.File, error) bool) {
 		for file, err := range editor.scanFilesToChange(root, walk) {
-			isVisited := false
-			if err == nil && task.GetWalkCount() > 0 {
-				isVisited, err = r.Rows.HasRow(encodeTaskContentKey(task.GetId(), file.ID))
+			isSkipped := err == nil && !order.covers(file)
+			if err == nil && !isSkipped && task.GetWalkCount() > 0 {
+				isSkipped, err = r.Rows.HasRow(encodeTaskContentKey(task.GetId(), file.ID))
 			}
-			if !isVisited && !yield(file, err) {
+			if !isSkipped && !yield(file, err) {
 				return
 			}
 		}
@@ -253,6 +258,12 @@ func (t *Transaction) applyTaskPage(task *pb.TaskRecord, onlineSites []string) e
 		task.PreviousWalkRevision = task.GetWalkRevision()
 	}
 	t.writeTask(task)
+	for _, edit := range page.edits {
+		if !edit.isChanged && edit.after.Revisions != edit.before.Revisions { // an earlier task may still reach it
+			edit.before.Revisions = edit.after.Revisions
+			t.WriteContent(&edit.before)
+		}
+	}
 	return t.WritePolicies(page.listChanged())
 }
 

@@ -121,11 +121,15 @@ func (t *Transaction) StartRequestedTask(request *pb.StartTaskRequest) (uint64, 
 	if err := cmp.Or(err, checkPolicySet(request, root)); err != nil {
 		return 0, err
 	}
-	return t.startTask(&pb.TaskRecord{
+	task := &pb.TaskRecord{
 		Kind: request.GetKind(), State: pb.TaskState_TASK_STATE_CHECKING, Owner: t.Caller.GetName(), IsOwnerAdmin: t.Access.IsAdmin,
 		Path: request.GetPath(), DirectoryId: uint64(root.Directory), ContentId: uint64(root.Content),
 		Change: request.GetChange(), DryRun: request.GetDryRun(),
-	})
+	}
+	if !t.PredatesFormat(6) {
+		task.StartRevision = uint64(t.Revision())
+	}
+	return t.startTask(task)
 }
 
 // UpdateTask executes the command that stores a task's progress or ends it, unless its state has changed meanwhile.

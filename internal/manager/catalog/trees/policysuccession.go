@@ -63,6 +63,11 @@ func (t *Transaction) inheritFilePolicy(replacedEntry, successor namespace.Entry
 	if policy.TargetReplicas > content.Policy.TargetReplicas || !slices.Equal(policy.ExcludedSites, content.Policy.ExcludedSites) {
 		policy.ExcludedSites = t.limitExclusions(policy)
 	}
+	if !t.PredatesFormat(6) {
+		original.Revisions = content.Revisions.Inherit(replaced.Revisions)
+		content.Revisions = original.Revisions
+		t.WriteContent(&original)
+	}
 	if policy.MinReplicas == content.Policy.MinReplicas && replication.IsSamePlacement(policy, content.Policy) {
 		return nil
 	}
