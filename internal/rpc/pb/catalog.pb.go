@@ -4706,6 +4706,7 @@ type ClusterSpace_Site struct {
 	DepotCount            uint32 `protobuf:"varint,7,opt,name=depot_count,json=depotCount,proto3" json:"depot_count,omitempty"`
 	MaxDepotFreeBytes     int64  `protobuf:"varint,8,opt,name=max_depot_free_bytes,json=maxDepotFreeBytes,proto3" json:"max_depot_free_bytes,omitempty"`
 	MaxDepotCapacityBytes int64  `protobuf:"varint,9,opt,name=max_depot_capacity_bytes,json=maxDepotCapacityBytes,proto3" json:"max_depot_capacity_bytes,omitempty"`
+	UnlistedBytes         int64  `protobuf:"varint,10,opt,name=unlisted_bytes,json=unlistedBytes,proto3" json:"unlisted_bytes,omitempty"` // in use, but in neither free_bytes nor capacity_bytes
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -4799,6 +4800,13 @@ func (x *ClusterSpace_Site) GetMaxDepotFreeBytes() int64 {
 func (x *ClusterSpace_Site) GetMaxDepotCapacityBytes() int64 {
 	if x != nil {
 		return x.MaxDepotCapacityBytes
+	}
+	return 0
+}
+
+func (x *ClusterSpace_Site) GetUnlistedBytes() int64 {
+	if x != nil {
+		return x.UnlistedBytes
 	}
 	return 0
 }
@@ -5292,10 +5300,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0eorphan_batches\x18\x02 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\rorphanBatches\x1aF\n" +
 	"\x05Batch\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xbd\x03\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xe4\x03\n" +
 	"\fClusterSpace\x123\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.ClusterSpace.SiteR\x05sites\x12!\n" +
-	"\fneeds_repair\x18\x02 \x01(\bR\vneedsRepair\x1a\xd4\x02\n" +
+	"\fneeds_repair\x18\x02 \x01(\bR\vneedsRepair\x1a\xfb\x02\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1d\n" +
 	"\n" +
@@ -5308,7 +5316,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\vdepot_count\x18\a \x01(\rR\n" +
 	"depotCount\x12/\n" +
 	"\x14max_depot_free_bytes\x18\b \x01(\x03R\x11maxDepotFreeBytes\x127\n" +
-	"\x18max_depot_capacity_bytes\x18\t \x01(\x03R\x15maxDepotCapacityBytes\"\xfa\x01\n" +
+	"\x18max_depot_capacity_bytes\x18\t \x01(\x03R\x15maxDepotCapacityBytes\x12%\n" +
+	"\x0eunlisted_bytes\x18\n" +
+	" \x01(\x03R\runlistedBytes\"\xfa\x01\n" +
 	"\fFormat1Space\x123\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.Format1Space.SiteR\x05sites\x12!\n" +
 	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x1a\x91\x01\n" +

@@ -261,11 +261,12 @@ type OpenUploadRequest struct {
 	SendsDeclarations bool `protobuf:"varint,10,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
 	// Empty if the source is all of one directory. Otherwise it identifies the patterns and arguments,
 	// and the upload closes only the directories that an upload with the same selection has opened.
-	Selection     []byte      `protobuf:"bytes,11,opt,name=selection,proto3" json:"selection,omitempty"`
-	Run           *RunRequest `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
-	Shard         *Shard      `protobuf:"bytes,260,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Selection      []byte      `protobuf:"bytes,11,opt,name=selection,proto3" json:"selection,omitempty"`
+	UnclaimedBytes int64       `protobuf:"varint,12,opt,name=unclaimed_bytes,json=unclaimedBytes,proto3" json:"unclaimed_bytes,omitempty"` // of remaining_bytes; see UploadProgress
+	Run            *RunRequest `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
+	Shard          *Shard      `protobuf:"bytes,260,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OpenUploadRequest) Reset() {
@@ -373,6 +374,13 @@ func (x *OpenUploadRequest) GetSelection() []byte {
 		return x.Selection
 	}
 	return nil
+}
+
+func (x *OpenUploadRequest) GetUnclaimedBytes() int64 {
+	if x != nil {
+		return x.UnclaimedBytes
+	}
+	return 0
 }
 
 func (x *OpenUploadRequest) GetRun() *RunRequest {
@@ -603,12 +611,13 @@ func (x *UpdateUploadRequest) GetIsPeriodic() bool {
 
 // UploadProgress is a client's own count, before replication.
 type UploadProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DoneBytes     int64                  `protobuf:"varint,1,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`       // stored by this client, or found to be stored already
-	TotalBytes    int64                  `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`    // of the files found so far; zero if unknown
-	StoredBytes   int64                  `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // by this client, whether registered or not
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	DoneBytes      int64                  `protobuf:"varint,1,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`                // stored by this client, or found to be stored already
+	TotalBytes     int64                  `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`             // of the files found so far; zero if unknown
+	StoredBytes    int64                  `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`          // by this client, whether registered or not
+	UnclaimedBytes int64                  `protobuf:"varint,4,opt,name=unclaimed_bytes,json=unclaimedBytes,proto3" json:"unclaimed_bytes,omitempty"` // of the reservation, for data that does not exist yet; no trash is purged for them
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UploadProgress) Reset() {
@@ -658,6 +667,13 @@ func (x *UploadProgress) GetTotalBytes() int64 {
 func (x *UploadProgress) GetStoredBytes() int64 {
 	if x != nil {
 		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *UploadProgress) GetUnclaimedBytes() int64 {
+	if x != nil {
+		return x.UnclaimedBytes
 	}
 	return 0
 }
@@ -2574,7 +2590,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xf0\x03\n" +
+	"generation\"\x99\x04\n" +
 	"\x11OpenUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2589,7 +2605,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\fis_selection\x18\t \x01(\bR\visSelection\x12-\n" +
 	"\x12sends_declarations\x18\n" +
 	" \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
-	"\tselection\x18\v \x01(\fR\tselection\x12(\n" +
+	"\tselection\x18\v \x01(\fR\tselection\x12'\n" +
+	"\x0funclaimed_bytes\x18\f \x01(\x03R\x0eunclaimedBytes\x12(\n" +
 	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\x12(\n" +
 	"\x05shard\x18\x84\x02 \x01(\v2\x11.depotfs.v1.ShardR\x05shard\"\xce\x03\n" +
 	"\x12OpenUploadResponse\x12-\n" +
@@ -2613,13 +2630,14 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"totalBytes\x12&\n" +
 	"\x0edepots_version\x18\x8e\x02 \x01(\x06R\rdepotsVersion\x12 \n" +
 	"\vis_periodic\x18\x8f\x02 \x01(\bR\n" +
-	"isPeriodic\"s\n" +
+	"isPeriodic\"\x9c\x01\n" +
 	"\x0eUploadProgress\x12\x1d\n" +
 	"\n" +
 	"done_bytes\x18\x01 \x01(\x03R\tdoneBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x03R\n" +
 	"totalBytes\x12!\n" +
-	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"\x84\x02\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12'\n" +
+	"\x0funclaimed_bytes\x18\x04 \x01(\x03R\x0eunclaimedBytes\"\x84\x02\n" +
 	"\x14UpdateUploadResponse\x12-\n" +
 	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x12'\n" +
 	"\x03run\x18d \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\x12&\n" +
