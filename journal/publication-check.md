@@ -22,7 +22,7 @@ for undeclared parts, and for a refusal, where it ends at the first dropped name
 |---|---|---|
 | What is "later"? | Names: wrong for `plt_t0.25`, `plt_t0.5`. Write times: a slow host ends step 1 after a fast one has ended step 2, and would pass it. The first seal: a small output overtakes a large one | The first staging by any part. Each client stages a backlog in the order of writing. A failed part therefore no longer passes what a late part stages after its exit |
 | Since when must it have scanned? | The first staging: after an outage of all hosts, that follows the gap | The output's first write, which is earlier. It compares hosts' clocks, as the start of an attempt does |
-| What is a gap? | Any 3 s without a scan: every failover would leave an output incomplete | Such a time in which a directory has changed |
+| What is a gap? | Any 3 s without a scan: every failover would leave an output incomplete | Such a time in which a directory has changed, and was not listed either: while a scan is late, another goroutine lists the changed directories. A manager that was paused for 9 s then left a sparse output published, and one that a host had deleted incomplete |
 | Do files need evidence? | Parts are disjoint or identical, so one part of a file is all of it | No. The layouts with a file for each rank never stay incomplete for a gap |
 | May inherited and rewritten parts mix? | Whenever all are present: `testLeftoverPartsMixWithNothing` then gets ranks of a killed job and of its successor | Only if the inherited part is in the published version, and only at success |
 

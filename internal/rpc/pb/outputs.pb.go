@@ -648,7 +648,7 @@ type PartHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the last gap in its scans, by the client's clock. It covers each output that was first written before then.
 	GapEndTimeUnixNanos int64    `protobuf:"fixed64,1,opt,name=gap_end_time_unix_nanos,json=gapEndTimeUnixNanos,proto3" json:"gap_end_time_unix_nanos,omitempty"`
-	UnsealedPaths       [][]byte `protobuf:"bytes,2,rep,name=unsealed_paths,json=unsealedPaths,proto3" json:"unsealed_paths,omitempty"` // of those that it has seen, at which they would be published
+	UnsealedPaths       [][]byte `protobuf:"bytes,2,rep,name=unsealed_paths,json=unsealedPaths,proto3" json:"unsealed_paths,omitempty"` // of those that it has seen, at or below which they would be published
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }

@@ -104,6 +104,11 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		return Result{}, err
 	}
 	state.timeout = e.cluster.Timeout
+	if state.watch != nil && state.outputs.hasParts {
+		listingCtx, stopListing := context.WithCancel(ctx)
+		defer stopListing()
+		go state.history.listDuringStalls(listingCtx, state.tree)
+	}
 	var earlier Result // of the sessions that have failed
 	for isWaiting := false; ; isWaiting = true {
 		p := &pipeline{put: state, operation: e.newOperation(ctx, options), share: options.Shard}
@@ -133,7 +138,8 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 func (p *pipeline) prepareNextSession(err error) {
 	p.isCatalogRebuilt = p.isCatalogRebuilt || errorkind.IsCatalogRebuilt(err)
 	if run := p.upload.Run; run != nil && errorkind.IsCatalogRebuilt(err) {
-		run.AttemptRevision, p.history.gapEnd = 0, time.Now() // the catalog may have lost the seals of removed sources
+		run.AttemptRevision = 0
+		p.history.recordGap() // the catalog may have lost the seals of removed sources
 	} else if run != nil && p.session != nil {
 		run.AttemptRevision = p.session.GetRunStatus().GetAttemptRevision()
 	}
@@ -162,7 +168,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	state := &put{
 		marked: map[string]bool{}, isPartial: options.Partial, keepCount: defaultKeepLast,
 		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, awaitedNames: map[string]bool{},
-		history: partHistory{unsealed: map[string]groupKey{}},
+		history: partHistory{unsealed: map[string]groupKey{}, directories: map[string]bool{}},
 	}
 	startTime, needsDirectory := time.Now(), options.Partial || options.PartCount > 0
 	openTree := localsource.OpenTree
@@ -248,7 +254,7 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 	p.leavesRootOpen = p.options.Partial
 	return p.run(func() error {
 		p.updateAttempt()
-		for _, runStep := range []func() error{p.resumePendingFiles, p.declareLostFiles, p.removeRemainders} {
+		for _, runStep := range []func() error{p.resumePendingFiles, p.resendRestoredOutputs, p.declareLostFiles, p.removeRemainders} {
 			if err := runStep(); err != nil {
 				return err
 			}
@@ -260,6 +266,8 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 		}
 		if p.isSharded() {
 			return p.saveShare()
+		} else if err := p.resendSealedOutputs(); err != nil {
+			return err
 		}
 		return p.saveTree()
 	})

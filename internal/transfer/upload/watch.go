@@ -119,7 +119,8 @@ func (w *watch) followUntilEnd() error {
 		w.scanCount++
 		scanStart := time.Now()
 		w.scanner.Scan()
-		w.outputs.hasScanned, w.history.previousScanStart = true, scanStart
+		w.outputs.hasScanned = true
+		w.history.recordScan(scanStart)
 		for ; len(w.signaled) > 0; w.signaled = w.signaled[1:] {
 			w.scanner.Recheck(w.signaled[0])
 		}

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
 	"github.com/suvela/depotfs/internal/manager/catalog/pending"
@@ -160,7 +161,7 @@ func (c emptyPartCheck) isEmpty(part uint32, history *pb.PartHistory) (bool, err
 	switch {
 	case !c.whole.IsDirectory():
 		return true, nil
-	case slices.ContainsFunc(history.GetUnsealedPaths(), func(path []byte) bool { return string(path) == c.path }):
+	case slices.ContainsFunc(history.GetUnsealedPaths(), func(path []byte) bool { return exnode.IsWithin(c.path, string(path)) }):
 		return false, nil
 	case partSet(c.group.GetParts()).has(part) || history.GetGapEndTimeUnixNanos() <= record.GetFirstWriteTimeUnixNanos():
 		return true, nil

@@ -399,7 +399,9 @@ func (s *fileSaver) issueReceipt(file namespace.Entry, content replication.Conte
 func (s *fileSaver) saveStagedEntry(staged exnode.StagedPath, update *pb.FileUpdate, extents []replication.Extent, result *pb.FileResult) error {
 	path, commit := string(update.GetPath()), update.GetCommit()
 	_, name := core.SplitPath(staged.Directory)
-	if name != s.upload.GetStagingName() || staged.FinalPath == "" || s.IsStagedPath(staged.FinalPath) {
+	if s.upload.HasParts() && name == s.upload.FormatStagingName(pending.WholeVersion) && !s.PredatesFormat(6) {
+		return s.resendSealedFile(update, extents, result)
+	} else if name != s.upload.GetStagingName() || staged.FinalPath == "" || s.IsStagedPath(staged.FinalPath) {
 		return privacy.NewReservedPathError(path)
 	} else if commit.GetIsReceipt() {
 		return core.Reject(connect.CodeFailedPrecondition, "%q is not published, so its source must stay", staged.FinalPath)
@@ -418,6 +420,22 @@ func (s *fileSaver) saveStagedEntry(staged exnode.StagedPath, update *pb.FileUpd
 	default:
 		return s.saveEntry(update, extents, result)
 	}
+}
+
+// resendSealedFile lets a part replace the replicas of a file that it has sealed, and rejects any other change of the whole.
+func (s *fileSaver) resendSealedFile(update *pb.FileUpdate, extents []replication.Extent, result *pb.FileResult) error {
+	path, commit := string(update.GetPath()), update.GetCommit()
+	existing, _, err := s.Access.GetEntry(path)
+	if err := cmp.Or(err, s.output.CheckWithinRoot(path)); err != nil {
+		return err
+	}
+	isSameFile := commit.GetIsSameContent() && existing.Content == exnode.ContentID(commit.GetSameContentId()) && existing.Size == commit.GetSize() &&
+		commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 && !commit.GetIsReceipt()
+	if !existing.IsFile() || commit != nil && !isSameFile || update.GetDiscardsStaged() || update.GetDeclaration() != nil {
+		return privacy.NewReservedPathError(path)
+	}
+	s.Saving.IsStaged = true
+	return s.saveEntry(update, extents, result)
 }
 
 func (s *fileSaver) discardStagedEntry(path string) error {
