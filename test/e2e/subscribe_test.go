@@ -384,7 +384,7 @@ func testKeptVersionIsNoNewOutput(t *testing.T, user harness.User) {
 	for version := range 2 {
 		contents = append(contents, harness.WriteRandomFile(t, source+"/chk/data", 100))
 		harness.WriteRandomFile(t, fmt.Sprint(source, "/chk/", version), 1)
-		user.MustRun("put", source, "/kept", "--output", "rename:chk", "--remove-source")
+		user.MustRun("put", "--atomic", source+"/chk", "/kept/chk", "--remove-source")
 		s.requireDelivered(slices.Repeat([]string{"chk"}, version+1)...)
 		waitForFile(t, fmt.Sprint(followed, "/chk/", version))
 	}
