@@ -47,3 +47,23 @@ func TestUploadLeavesSlackForAPendingRepairOnKSites(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, (15*slackCount-4)*audittest.ExtentLength, pool.FindLargestUpload(exnode.Policy{MinReplicas: 3, TargetReplicas: 3}))
 }
+
+func TestStoredBytesOfAnUploadWithoutAReservationCountOnce(t *testing.T) {
+	const capacityBytes = 16 * audittest.ExtentLength
+	f := newSizedFixture(t, 3, capacityBytes)
+	token := f.Catalog.MustOpenUpload(t.Context(), nil)
+	for depot := range f.Depots {
+		f.FillDepot(depot, capacityBytes/2)
+	}
+	f.SendHeartbeats()
+	reserveAll := func(storedBytes int64) error {
+		request := &pb.UpdateUploadRequest{Token: token, RemainingBytes: capacityBytes, Progress: &pb.UploadProgress{StoredBytes: storedBytes}}
+		_, err := f.Catalog.Propose(t.Context(), &pb.Command{
+			Space: f.Resolver.EstimateSpace(f.Catalog.GetView()), Operation: &pb.Command_UpdateUpload{UpdateUpload: &pb.UpdateUploadCommand{Request: request}},
+		})
+		return err
+	}
+
+	require.ErrorContains(t, reserveAll(capacityBytes/4), "too little space")
+	require.NoError(t, reserveAll(capacityBytes/2))
+}

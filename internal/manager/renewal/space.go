@@ -34,6 +34,7 @@ func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.De
 		listedBytes := min(view.GetDepotUsage(depot.Number).Bytes, entry.CapacityBytes)
 		freeBytes := min(entry.FreeBytes, entry.CapacityBytes-listedBytes)
 		site.FreeBytes += freeBytes
+		site.UnlistedBytes += max(0, min(entry.UsedBytes, entry.CapacityBytes-freeBytes)-listedBytes-entry.DeficitBytes)
 		site.CapacityBytes += listedBytes + freeBytes
 		site.SlackBytes += min(placement.GetExtentLimit(entry.CapacityBytes), listedBytes+freeBytes)
 		site.DeficitBytes += min(entry.DeficitBytes, listedBytes)

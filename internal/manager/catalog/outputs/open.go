@@ -50,6 +50,9 @@ func (t *Transaction) OpenUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	} else if err == nil && (upload.IsFile() || upload.IsUnmarkedFile() && !t.PredatesFormat(5)) {
 		err = t.abandonEarlierStreams(upload)
 	}
+	if request.GetUnclaimedBytes() > 0 {
+		upload.Progress = &pb.UploadProgress{UnclaimedBytes: request.GetUnclaimedBytes()}
+	}
 	err = cmp.Or(err, t.RecordTakenAncestors(&upload), t.joinShards(&upload, previous, request.GetShard()))
 	if err := cmp.Or(err, t.startUpload(upload), t.AdmitUpload(upload, upload.RemainingBytes), replication.CheckManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/manager/admission"
 	"github.com/suvela/depotfs/internal/manager/catalog/accounting"
@@ -55,6 +56,7 @@ func (t *Transaction) UpdateUpload(command *pb.UpdateUploadCommand) error {
 	}
 	remainingBytes := upload.LimitRemainingBytes(command.GetRequest(), reservedBytes)
 	if remainingBytes < 0 || remainingBytes > reservedBytes {
+		t.Space = creditUnlistedBytes(t.Space, min(remainingBytes, command.GetRequest().GetProgress().GetStoredBytes()-upload.RegisteredBytes))
 		if err := t.AdmitUpload(upload, remainingBytes); err != nil {
 			return err
 		}
@@ -74,7 +76,7 @@ func (t *Transaction) ConsumeReservation(upload pending.Upload) error {
 		return nil
 	}
 	consumedBytes := min(upload.GetReservedBytes(), t.InsertedBytes)
-	if err := t.AdmitChange(t.Space, admission.SumDemands(t.Charges.Space.Live, admission.NewDemand(upload.Policy, -consumedBytes))); err != nil {
+	if err := t.AdmitChange(creditUnlistedBytes(t.Space, t.InsertedBytes-consumedBytes), admission.SumDemands(t.Charges.Space.Live, admission.NewDemand(upload.Policy, -consumedBytes))); err != nil {
 		return err
 	}
 	if !t.PredatesFormat(3) {
@@ -82,6 +84,20 @@ func (t *Transaction) ConsumeReservation(upload pending.Upload) error {
 	}
 	t.recordHeartbeat(upload, upload.GetReservedBytes()-consumedBytes)
 	return t.AddTraffic(upload.Owner, t.InsertedBytes, 0)
+}
+
+// creditUnlistedBytes returns space with up to storedBytes of each site's unlisted bytes as free. An upload that has
+// lost its reservation asks again for bytes that it has stored, and that would otherwise count twice.
+func creditUnlistedBytes(space *pb.ClusterSpace, storedBytes int64) *pb.ClusterSpace {
+	if storedBytes <= 0 {
+		return space
+	}
+	space = proto.CloneOf(space)
+	for _, site := range space.GetSites() {
+		creditBytes := min(site.GetUnlistedBytes(), storedBytes)
+		site.FreeBytes, site.CapacityBytes = site.GetFreeBytes()+creditBytes, site.GetCapacityBytes()+creditBytes
+	}
+	return space
 }
 
 func (t *Transaction) recordHeartbeat(upload pending.Upload, remainingBytes int64) {

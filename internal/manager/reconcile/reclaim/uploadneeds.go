@@ -26,6 +26,11 @@ type uploadStall struct {
 
 type uploadStalls map[catalog.UploadID]uploadStall
 
+// countClaimedBytes returns the part of an upload's reservation that its client has data for.
+func countClaimedBytes(upload catalog.Upload) int64 {
+	return max(0, upload.RemainingBytes-max(0, upload.Progress.GetUnclaimedBytes()))
+}
+
 // countBytesInFlight returns the most that the open uploads can have stored and not registered, before replication.
 func (s *uploadStalls) countBytesInFlight(view *catalog.View, isBlocked bool) (byteCount int64) {
 	previous := *s
@@ -39,9 +44,9 @@ func (s *uploadStalls) countBytesInFlight(view *catalog.View, isBlocked bool) (b
 		}
 		(*s)[upload.ID] = stall
 		if stall.heartbeatCount < freshHeartbeatCount {
-			byteCount += upload.RemainingBytes
+			byteCount += countClaimedBytes(upload)
 		} else if progress := upload.Progress; progress.GetTotalBytes() > 0 {
-			byteCount += max(0, upload.RemainingBytes-max(0, progress.GetTotalBytes()-progress.GetDoneBytes()))
+			byteCount += max(0, countClaimedBytes(upload)-max(0, progress.GetTotalBytes()-progress.GetDoneBytes()))
 		}
 	}
 	return byteCount
@@ -50,6 +55,9 @@ func (s *uploadStalls) countBytesInFlight(view *catalog.View, isBlocked bool) (b
 // listUploadNeeds returns the needs of the open uploads. Some may be met already.
 func (r *Reclaimer) listUploadNeeds(current *plan.Snapshot) (needs []spaceNeed) {
 	pool := current.View.ReadPoolWithTrash(current.Resolver.EstimateSpace(current.View))
+	for upload := range current.View.ScanActiveUploads() {
+		pool.Reserved.AddBytes(upload.Policy, countClaimedBytes(upload)-upload.RemainingBytes)
+	}
 	pending, unlisted := r.sumPendingBytes(current.Space), SiteBytes{}
 	for index, site := range pool.Sites {
 		pool.Sites[index].FreeBytes = 0 // the estimate may have a later heartbeat than current.Space

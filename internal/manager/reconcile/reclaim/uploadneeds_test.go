@@ -53,3 +53,17 @@ func TestUnlistedBytesAreAnUploadsOwnUntilItsClientReportsOtherwise(t *testing.T
 		})
 	}
 }
+
+func TestUnclaimedBytesOfAReservationPurgeNothing(t *testing.T) {
+	const reservedBytes = 4 * audittest.ExtentLength
+	f := newListedFixture(t, 4, 4, 4)
+	f.AddTrash("/removed", 1, 2, 3)
+	request := &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: reservedBytes, UnclaimedBytes: reservedBytes / 2}
+	opened, err := f.Catalog.OpenUpload(t.Context(), request, 1<<20)
+	require.NoError(t, err)
+	require.Len(t, f.runPurger(f.newReclaimer()), 1)
+
+	f.sendUploadHeartbeat(&pb.UpdateUploadRequest{Token: opened.GetToken(), RemainingBytes: reservedBytes, Progress: &pb.UploadProgress{}})
+
+	require.Empty(t, f.runPurger(f.newReclaimer()))
+}

@@ -17,7 +17,7 @@ import (
 )
 
 func (s *Session) sendHeartbeats(interval time.Duration) {
-	wasBlocked := false
+	wasBlocked, idleCount, previousClaimedBytes := false, 0, int64(0)
 	for wait.Sleep(s.ctx, interval) == nil {
 		blockedErr := s.schedulers.getBlockedError()
 		if blockedErr != nil && !wasBlocked {
@@ -26,9 +26,16 @@ func (s *Session) sendHeartbeats(interval time.Duration) {
 		wasBlocked = blockedErr != nil
 		// An update that is already in flight serves as the heartbeat.
 		if s.reservation.updateLock.TryAcquire(1) {
+			if claimedBytes := s.reservation.claimedBytes.Load(); claimedBytes != previousClaimedBytes {
+				idleCount, previousClaimedBytes = 0, claimedBytes
+			} else if idleCount++; idleCount >= idleHeartbeatCount {
+				s.dropExtraBytes()
+			}
 			request := s.newUpdateRequest(s.reservation.grantedBytes.Load())
 			request.IsPeriodic = true
-			_ = s.sendUpdate(s.ctx, request) // the next heartbeat is the retry
+			if isRefusal(s.sendUpdate(s.ctx, request)) { // the next heartbeat is the retry
+				s.dropExtraBytes()
+			}
 			s.reservation.updateLock.Release(1)
 		}
 	}
@@ -45,6 +52,10 @@ func (s *Session) newUpdateRequest(totalBytes int64) *pb.UpdateUploadRequest {
 	request.IsContested = s.GetRunStatus().GetState() == pb.RunState_RUN_STATE_CONTESTED
 	if s.options.GetProgress != nil {
 		request.Progress = s.options.GetProgress()
+	}
+	if unclaimedBytes := max(0, totalBytes-s.getNeededBytes()); unclaimedBytes > 0 || s.reservation.hasReportedUnclaimed {
+		request.Progress, s.reservation.hasReportedUnclaimed = cmp.Or(request.GetProgress(), &pb.UploadProgress{}), true
+		request.Progress.UnclaimedBytes = unclaimedBytes
 	}
 	return request
 }

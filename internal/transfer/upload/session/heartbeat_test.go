@@ -35,3 +35,17 @@ func TestChangedDepotsAreMergedAndAWholeListReplaces(t *testing.T) {
 	s.mergeDepots(&pb.UpdateUploadResponse{Depots: changes})
 	require.Equal(t, changes, s.depots)
 }
+
+func TestExtraBytesAreReportedAndGivenBack(t *testing.T) {
+	s := &Session{}
+	s.reservation.claimedBytes.Store(100)
+	s.reservation.grantedBytes.Store(150)
+	require.EqualValues(t, 50, s.newUpdateRequest(150).GetProgress().GetUnclaimedBytes())
+
+	s.dropExtraBytes()
+
+	request := s.newUpdateRequest(s.reservation.grantedBytes.Load())
+	require.EqualValues(t, 100, request.GetRemainingBytes())
+	require.NotNil(t, request.GetProgress(), "an unset progress would keep the earlier figure")
+	require.Zero(t, request.GetProgress().GetUnclaimedBytes())
+}

@@ -11,6 +11,8 @@ const (
 	// A reservation that grows asks for extra bytes, so that a stream does not ask for each extent.
 	minExtraBytes = 1 << 20
 	maxExtraBytes = 1 << 30
+	// The extra bytes are given back after this many heartbeats without a new claim.
+	idleHeartbeatCount = 2
 )
 
 // reservation counts bytes since the session was opened, before replication.
@@ -19,10 +21,30 @@ type reservation struct {
 	claimedBytes atomic.Int64        // by calls of Reserve
 	grantedBytes atomic.Int64        // by the catalog
 	placedBytes  atomic.Int64        // registered in the catalog, or abandoned
+	// hasReportedUnclaimed belongs to the holder of updateLock.
+	hasReportedUnclaimed bool
 }
 
 func (r *reservation) getRemainingBytes() int64 {
 	return max(0, r.grantedBytes.Load()-r.placedBytes.Load())
+}
+
+// getNeededBytes returns the claimed bytes, or the size that the session's only writer has announced if that is more.
+func (s *Session) getNeededBytes() int64 {
+	if s.options.IsShared {
+		return s.reservation.claimedBytes.Load()
+	}
+	return max(s.reservation.claimedBytes.Load(), s.options.ExpectedBytes)
+}
+
+// dropExtraBytes lowers the reservation to the needed bytes from the next request on. The caller must hold updateLock.
+func (s *Session) dropExtraBytes() {
+	r := &s.reservation
+	grantedBytes := r.grantedBytes.Load()
+	r.grantedBytes.Store(min(grantedBytes, s.getNeededBytes()))
+	if r.claimedBytes.Load() > r.grantedBytes.Load() { // a concurrent Reserve may have relied on the earlier figure
+		r.grantedBytes.Store(grantedBytes)
+	}
 }
 
 // Reserve obtains admission for byteCount more bytes, waiting up to the timeout for space.

@@ -123,7 +123,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 		options.OnWait = func(error) {}
 	}
 	s := &Session{cluster: cluster, options: options, window: semaphore.NewWeighted(windowWeight)}
-	s.reservation.updateLock = semaphore.NewWeighted(1)
+	s.reservation.updateLock, s.reservation.hasReportedUnclaimed = semaphore.NewWeighted(1), options.IsShared
 	var response *pb.OpenUploadResponse
 	sendRequest := func(remainingBytes int64) (err error) {
 		sentAt := time.Now()
@@ -131,7 +131,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source, Kind: options.Kind,
 			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes, WriterSite: string(cluster.Site),
 			RequiresNewRoot: options.RequiresNewRoot, Selection: options.Selection, SendsDeclarations: true, Run: options.Run,
-			Shard: options.Shard,
+			Shard: options.Shard, UnclaimedBytes: max(0, remainingBytes-s.getNeededBytes()),
 		})
 		s.openLatency = time.Since(sentAt)
 		return err
