@@ -28,3 +28,8 @@ The age of the damage is bounded by the latest outage among the extent's depots,
 ## The command
 
 It carries the missing bytes, the demand and the number of depots, and is dropped if the demand has fallen by that much or a depot has been added. The catalog does not know which depots are online, so the leader checks that itself, after its scan.
+
+## On real processes
+
+A model wrote the two cases without a script from their findings. With sources of 1 MB/s, c67f7504 purged 7 of 7 items and this version none, whether the repair ended within W or not, and as many extents were repaired.
+With a lowered capacity while a depot was down, c67f7504 purged 12 of 16 items and this version none. Each ran once.

@@ -23,7 +23,7 @@ var delayDescriptions = map[pb.RepairDelay_Reason]string{
 	pb.RepairDelay_REASON_AWAITING_DEPOT: "a depot has just gone offline; " +
 		"repair starts if it does not return within an eighth of the repair window",
 	pb.RepairDelay_REASON_NO_SPACE: "every site without a replica is full; unless other replicas can move or give way, " +
-		`add capacity or remove files; after a restore or recovery, no room is made until "catalog release"`,
+		`add capacity, remove files or run "trash empty"; after a restore or recovery, no room is made until "catalog release"`,
 	pb.RepairDelay_REASON_NO_SITE: "every site with a usable depot already has a replica; bring a site back, or add one",
 	pb.RepairDelay_REASON_NO_SOURCE: "no good replica is reachable; if one of their depots is offline, bring it back before its " +
 		`leases end, and otherwise save the files again or remove them, and run "trash empty" on their paths`,

@@ -53,15 +53,12 @@ func (s *Snapshot) ReadUnresolvedExtent(id catalog.ExtentID) (*Extent, error) {
 		return nil, err
 	}
 	if !s.locatedContent.HasSameDirectory(content) {
-		_, isLive, pathErr := s.View.GetContentPath(content)
-		isPurged := false
-		if !isLive {
-			isPurged, err = s.View.IsAwaitingCollection(content.ID)
+		// A file whose directory cannot be read counts as live, so that its repair goes on.
+		_, isLive, err := s.View.GetContentPath(content)
+		s.locatedContent, s.isLocatedRemoved, s.isLocatedPurged = content, !isLive && err == nil, false
+		if s.isLocatedRemoved {
+			s.isLocatedPurged, _ = s.View.IsAwaitingCollection(content.ID) // it has just read the same rows
 		}
-		if err = cmp.Or(pathErr, err); err != nil {
-			return nil, err
-		}
-		s.locatedContent, s.isLocatedRemoved, s.isLocatedPurged = content, !isLive, isPurged
 	}
 	if content.Raise.TaskID != 0 {
 		content.Policy.MinReplicas = content.GetRepairThreshold(len(s.ListSites(extent, ConditionUsable)))

@@ -105,6 +105,7 @@ func (m *placementModel) addExtent(demand *placementDemand, extent *plan.Extent)
 		demand.movable[min(len(sites), policy.TargetReplicas)] += extent.Length
 		return 0
 	}
+	m.snapshot.EnsureResolved(extent)
 	if extent.IsRemoved && m.canDrain && blocksDrain(extent, m.undrainedSiteCount, m.isUnreadableLost) {
 		demand.blockingBytes += extent.Length
 	}
@@ -205,7 +206,7 @@ func (m *placementModel) addItem(demand *placementDemand, item catalog.TrashSpac
 	}
 	for _, content := range item.Contents {
 		for stored, err := range m.snapshot.View.ScanExtents(content, 0) {
-			extent, readErr := m.snapshot.ReadExtent(stored.ExtentID)
+			extent, readErr := m.snapshot.ReadUnresolvedExtent(stored.ExtentID)
 			if extent == nil {
 				return cmp.Or(err, readErr)
 			}

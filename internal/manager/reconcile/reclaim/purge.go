@@ -88,7 +88,10 @@ func (r *Reclaimer) decidePurge(ctx context.Context, current *plan.Snapshot, del
 		if model, err = r.readPlacementModel(ctx, current, overdue.addExtent); err != nil {
 			return nil, 0, err
 		}
-		needs = append(model.listNeeds(overdue.hasOldDamage), overdue.listNeeds(r.sumPendingBytes(current.Space))...)
+		if needs = model.listNeeds(overdue.hasOldDamage); len(needs) == 0 {
+			model = nil // the other needs do not depend on the extents of an item
+		}
+		needs = append(needs, overdue.listNeeds(r.sumPendingBytes(current.Space))...)
 		r.nextScanAt = time.Now().Add(searchPauseFactor * time.Since(startedAt))
 	}
 	startedAt := time.Now()
