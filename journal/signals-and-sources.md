@@ -24,3 +24,19 @@ A model read each code's source. No real code was run.
 | zarr | Its caller chooses the order of the chunks | `next` has a condition |
 
 The alternative for openPMD was to remove `next` outputs on a shared file system only at success. That would fill the scratch disk of every FLASH and Athena++ job, and still publish open iterations.
+
+## When a watch declares a name
+
+A close can keep a directory unfinished only if it has missing names, and a watch declared none before its last pass.
+
+| Option | Result |
+|---|---|
+| Keep every directory of a killed attempt that its successor lacks | Each chain of jobs on separate disks ends with exit 6, although its directories are whole |
+| Declare a file when it is sent | Misses the files that are younger than `--min-age` at the kill |
+| Declare every file when it appears | A killed job's open log, with a name of its own, fails the guide's chain |
+| **Below the root when it appears, and in the root when it is first sent** | Chosen |
+
+## A watch that is restarted without `--attempt`
+
+This stays open. A watch that is killed alone, and one that is killed with its job, leave the same files and are followed by the same commands.
+An attempt derived from the parent process or the batch job would join the two in a script that retries its job, and publish a truncated output. So only `--attempt` says which it is.

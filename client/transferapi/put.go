@@ -103,6 +103,9 @@ type PutResult struct {
 	FilesMadePermanent int64 `json:"files_made_permanent,omitempty"`
 	// UncheckedFiles is the part of Files that SkipExisting has skipped without a read of their replicas.
 	UncheckedFiles int64 `json:"unchecked_files,omitempty"`
+	// IncompletePaths are the first of the IncompleteOutputs that were never completed, and that the close of the run has kept as .NAME.~incomplete~.
+	IncompleteOutputs int64    `json:"incomplete_outputs,omitempty"`
+	IncompletePaths   []string `json:"incomplete_paths,omitempty"`
 	// Version and Content are set if the source is a single file.
 	Version exnode.Version   `json:"version,omitempty"`
 	Content exnode.ContentID `json:"-"`

@@ -244,7 +244,14 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 		bottleneckField
 	}{result, bottleneck}, "Saved %s (%s, %s transferred) in %s%s",
 		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)), bottleneck.formatSuffix()+
-			formatExpiry(result, options.Retention)+formatUnchecked(result))
+			formatExpiry(result, options.Retention)+formatUnchecked(result)+formatIncomplete(result))
+}
+
+func formatIncomplete(result client.PutResult) string {
+	if result.IncompleteOutputs == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %s never completed: %q", terminal.FormatCount(result.IncompleteOutputs, "output"), result.IncompletePaths)
 }
 
 func formatUnchecked(result client.PutResult) string {

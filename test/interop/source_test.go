@@ -54,6 +54,7 @@ func TestSources(t *testing.T) {
 		"cached empty status":     f.testCachedEmptyStatus,
 		"rewrite behind a cache":  f.testRewriteBehindThePageCache,
 		"clock of a file server":  f.testServerClockInGroupDirectory,
+		"marker during a survey":  f.testMarkerDuringASurvey,
 		"full scratch disk":       f.testFullScratch,
 		"reader on another host":  f.testReaderOnAnotherHost,
 		"writer of another user":  f.testWriterOfAnotherUser,

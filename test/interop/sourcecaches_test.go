@@ -5,6 +5,7 @@ package interop
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -99,4 +100,37 @@ func (f sourceFixture) testServerClockInGroupDirectory(t *testing.T) {
 	require.NoError(t, os.WriteFile(untilFile, []byte("0\n"), 0o644))
 	watch.Wait().RequireExitCode(0)
 	require.Equal(t, "whole", f.readRemoteFile(t, "/lagging/chk1"))
+}
+
+// lookupHook calls onLookup before it answers.
+type lookupHook struct {
+	fuse.RawFileSystem
+	onLookup func(name string)
+}
+
+func (h lookupHook) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	h.onLookup(name)
+	return h.RawFileSystem.Lookup(cancel, header, name, out)
+}
+
+// The job writes its last file and its marker during each lookup of that marker in turn.
+func (f sourceFixture) testMarkerDuringASurvey(t *testing.T) {
+	for lastLookup := range int32(4) {
+		backing, remotePath := makeDirectory(t, 0o777), fmt.Sprint("/survey-", lastLookup)
+		require.NoError(t, os.Mkdir(backing+"/chk", 0o755))
+		require.NoError(t, os.WriteFile(backing+"/chk/rank0", nil, 0o644))
+		root, err := fs.NewLoopbackRoot(backing)
+		require.NoError(t, err)
+		var lookupCount atomic.Int32
+		scratch := serveFileSystem(t, lookupHook{fs.NewNodeFS(root, &fs.Options{}), func(name string) {
+			if name == "chk.done" && lookupCount.Add(1) == lastLookup+1 {
+				_ = os.WriteFile(backing+"/chk/rank1", nil, 0o644) // a failure leaves the output without its marker or this file
+				_ = os.WriteFile(backing+"/chk.done", nil, 0o644)
+			}
+		}})
+		f.upload(t, scratch, remotePath, "--partial", "--output", "marker:chk")
+		if listed := f.cluster.Run("ls", remotePath+"/chk"); listed.ExitCode != 3 {
+			require.Equal(t, []string{"rank0", "rank1"}, strings.Fields(listed.Stdout), "lookup %d", lastLookup)
+		}
+	}
 }

@@ -291,7 +291,9 @@ func TestPlainUploadClosesOnlyAPartialRun(t *testing.T) {
 		plain.completeUpload()
 		require.Equal(t, []string{"/run", "/run/sub"}, s.listUnfinished())
 	}
-	require.Equal(t, [][]byte{[]byte("/run/sub/never")}, s.startWatch("other", "next", 0, 0).requireFinish(runClosed).GetDroppedPaths())
+	require.Empty(t, s.startWatch("other", "next", 0, 0).requireFinish(runClosed).GetDroppedPaths())
+	require.Equal(t, []string{"/run/sub/never"}, s.listMissingPaths("/run"))
+	require.NoError(t, s.abortRun("/run"))
 	require.Empty(t, s.listUnfinished())
 }
 

@@ -33,9 +33,11 @@ type savedEntry struct {
 	session.Saved
 	needsCommit bool // to update its attributes or retention, or to check the version condition
 	isPermanent bool
-	isUnchecked bool // its replicas were not re-read
-	isOnlyCopy  bool // a source of it has been removed
-	isRemainder bool // that source is this very file, so its removal was interrupted
+	// hasOtherMode means that a commit would change its mode.
+	hasOtherMode bool
+	isUnchecked  bool // its replicas were not re-read
+	isOnlyCopy   bool // a source of it has been removed
+	isRemainder  bool // that source is this very file, so its removal was interrupted
 }
 
 // savedPrefix is a saved file with which its source begins. The new version takes over its first length bytes.
@@ -84,7 +86,7 @@ func (o Options) newMatch(source exnode.Attributes, remote *exnode.File) compari
 	c.saved = &savedEntry{
 		Saved:       session.Saved{Version: remote.Version, Content: remote.Content, HasStricterMode: source.Mode&^mode != 0},
 		needsCommit: !hasSameAttributes || !isPermanent || remote.Type == exnode.TypeFile && o.IfVersion != nil,
-		isPermanent: isPermanent,
+		isPermanent: isPermanent, hasOtherMode: mode != remote.Mode,
 		isOnlyCopy:  fingerprint.IsMarkedForRemoval(remote.SourceFingerprint),
 		isRemainder: c.hasOnlyCopy && hasSameAttributes,
 	}

@@ -36,7 +36,9 @@ type importedEntry struct {
 	remote                remoteStatus
 	isDirectory, isOutput bool
 	isNewOutput           bool // it is staged as an output whose path is unused
-	hasFailed             bool
+	// isMarked means that it was unfinished at its export, and isSkipped that it would therefore replace a whole output by a part.
+	isMarked, isSkipped bool
+	hasFailed           bool
 	// unsent, if not nil, has the extents that an interrupted import has not registered, or that need more replicas.
 	unsent []*replicate.Extent
 }
@@ -69,7 +71,7 @@ func (u *treeImport) saveTree() error {
 		}
 		u.entries = append(u.entries, &importedEntry{
 			path: path.Join(u.root, strings.TrimPrefix(node.Path, u.portable.Root)), size: node.Size,
-			isDirectory: node.Type == exnode.TypeDirectory, isOutput: node.OutputPath != "",
+			isDirectory: node.Type == exnode.TypeDirectory, isOutput: node.OutputPath != "", isMarked: len(node.Tree.Unfinished) > 0,
 		})
 	}
 	if !u.isRootNew {
@@ -131,7 +133,7 @@ func (u *treeImport) listEntries(readErr *error) iter.Seq[exportedEntry] {
 	return func(yield func(exportedEntry) bool) {
 		rest := u.entries
 		for node, err := range u.portable.ExNodes() {
-			if *readErr = cmp.Or(err, u.session.Err()); *readErr != nil || len(rest) == 0 || !yield(exportedEntry{rest[0], node}) {
+			if *readErr = cmp.Or(err, u.session.Err()); *readErr != nil || len(rest) == 0 || !rest[0].isSkipped && !yield(exportedEntry{rest[0], node}) {
 				return
 			}
 			rest = rest[1:]
@@ -211,7 +213,8 @@ func (u *treeImport) comparePage(ctx context.Context, page []exportedEntry) ([]s
 	}
 	for index, remote := range remotes {
 		e := page[index]
-		if e.comparison, e.remote = newMismatch(&remote.File), newRemoteStatus(&remote); remote.Type != e.node.Type || remote.Unreadable {
+		if e.comparison, e.remote = newMismatch(&remote.File), newRemoteStatus(&remote); remote.Type != e.node.Type || remote.Unreadable ||
+			remote.LinkTarget != e.node.LinkTarget {
 			continue
 		}
 		exportedKey, exportedErr := computeContentKey(e.node.Extents)
@@ -248,7 +251,13 @@ func (u *treeImport) planOutputs() (outputs [][]*importedEntry, _ error) {
 			count++
 		}
 		output, isChanged := rest[:count], func(e *importedEntry) bool { return !e.hasContent() }
-		if rest = rest[count:]; isOutput && (root.remote.entryCount != int64(count) || slices.ContainsFunc(output, isChanged)) {
+		if rest = rest[count:]; root.remote.outputPath == outputPath && !u.options.Partial &&
+			slices.ContainsFunc(output, func(e *importedEntry) bool { return e.isMarked }) {
+			for _, e := range output {
+				e.isSkipped = true
+			}
+			u.recordError(connect.NewError(connect.CodeAborted, fmt.Errorf("%s is a published output, and stays, because its exported version is unfinished", outputPath)))
+		} else if isOutput && (root.remote.entryCount != int64(count) || slices.ContainsFunc(output, isChanged)) {
 			outputs, root.isNewOutput = append(outputs, output), root.remote.entryCount == 0
 			for _, e := range output {
 				e.path = u.session.GetStagedPath(outputPath) + e.path[len(outputPath):]

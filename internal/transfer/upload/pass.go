@@ -222,7 +222,7 @@ func (p *pass) planTree() error {
 		return err
 	}
 	p.updateAttempt()
-	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), p.chooseReplicaCheck()) {
+	for t, err := range p.omitEmptiedDirectories(p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), p.chooseReplicaCheck())) {
 		if err != nil {
 			return err
 		} else if !p.collectOutput(&p.found, t) {
@@ -359,12 +359,16 @@ func (p *pass) sendPlan() error {
 	return waitForDeclarations(p.recordFile)
 }
 
-// reserveTask waits for space only once the earlier files are saved, so that a refusal is about this one alone.
+// reserveTask waits for space only once the earlier files are saved, so that a refusal is about this one alone, and the complete
+// outputs are published, since the wait may outlast the job's time limit.
 func (p *pass) reserveTask(t task) error {
 	if p.reserveTasks([]task{t}, Progress{}, p.session.TryReserve) == nil {
 		return nil
 	}
 	_ = p.commits.Wait() // the commits record their own errors
+	if err := p.publishEarly(); err != nil {
+		return err
+	}
 	return p.reserveTasks([]task{t}, Progress{}, p.session.Reserve)
 }
 

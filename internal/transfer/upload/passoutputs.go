@@ -100,7 +100,7 @@ func (p *pass) planOutputs() error {
 	}
 	for _, c := range p.found.ordered {
 		for _, t := range c.compared {
-			if c.result == outputPublished && c.source == c.name && (p.options.PartCount < 2 || t.saved == nil) {
+			if c.result == outputPublished && c.source == c.name && (p.options.PartCount < 2 || t.saved == nil || t.saved.hasOtherMode || !t.saved.isPermanent) {
 				p.planTask(t) // for its attributes and replicas
 			} else if c.result != outputUnsealed {
 				p.recordUnchanged(t)
@@ -148,6 +148,8 @@ func (p *pass) selectStaged(changed []*candidate) {
 		case p.hasSucceeded() && !c.sealedWrite.IsZero() && c.sealedWrite.Equal(c.newestWrite):
 			p.sendNotice(fmt.Sprintf("kept %s: this part is complete, but the run has closed without publishing it; "+
 				"another host may have an incomplete part, or one of an earlier attempt", c.entries[0].Path))
+		case p.outputs.hasParts && c.published.entryCount == 0 && c.isSealed && c.publishedWrite.Equal(c.newestWrite):
+			reportSkipped("it was published, and has since been removed or has expired") // the other parts may have no source left
 		case err != nil:
 			p.recordError(err)
 		case c.isTemporary && p.session.GetRunStatus() == nil:
@@ -181,8 +183,8 @@ func (p *pipeline) predictRefusal(c *candidate) error {
 		"if the source is whole, save it with put --atomic", remotePath, c.published.entryCount-c.sharedCount))
 }
 
-// publishOutputs follows the commits. It surveys each staged output again, and seals those that are complete.
-func (p *pass) publishOutputs() error {
+// sealStaged follows the commits. It surveys each staged output again, and seals those that are complete.
+func (p *pass) sealStaged() error {
 	var surveyed, complete []*candidate
 	end, _ := p.readEnd() // a success may have been withdrawn
 	for _, c := range p.staged {
@@ -203,7 +205,24 @@ func (p *pass) publishOutputs() error {
 			complete = append(complete, c)
 		}
 	}
-	if err := p.sealOutputs(complete); err != nil {
+	return p.sealOutputs(complete)
+}
+
+// publishEarly is sealStaged before all files are sent. It leaves the other outputs, and their errors, to publishOutputs.
+func (p *pass) publishEarly() error {
+	if p.share.IsDivided() {
+		return nil
+	}
+	err := p.sealStaged()
+	p.staged = slices.DeleteFunc(p.staged, func(c *candidate) bool {
+		c.unstaged, c.err = nil, nil
+		return c.result != outputUnsealed
+	})
+	return err
+}
+
+func (p *pass) publishOutputs() error {
+	if err := p.sealStaged(); err != nil {
 		return err
 	}
 	for _, c := range p.found.ordered {
@@ -268,7 +287,7 @@ func (p *pipeline) reportPlan() (result Result, _ error) {
 			removed = append(removed, t.Entry)
 		}
 	}
-	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), skipReplicas) {
+	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), rereadReplicas) {
 		if err != nil {
 			return result, err
 		} else if !p.collectOutput(&found, t) {

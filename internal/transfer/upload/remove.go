@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -227,7 +228,10 @@ func (p *pipeline) removeSource(r removal, tasks []task) (*localsource.Entry, er
 		}
 	}
 	files := slices.DeleteFunc(slices.Clone(tasks), func(t task) bool { return t.IsDir() })
-	err := p.requestReceipts(files, true)
+	err := p.commitLastChanges(tasks)
+	if err == nil {
+		err = p.requestReceipts(files, true)
+	}
 	if err == nil {
 		err = p.unlinkSource(r, tasks)
 	}
@@ -250,6 +254,25 @@ func (p *pipeline) removeSource(r removal, tasks []task) (*localsource.Entry, er
 		p.reportAction(Action{Kind: ActionRemove, LocalPath: t.Path, RemotePath: p.getTaskPath(t), Size: t.Size()})
 	}
 	return nil, nil
+}
+
+// commitLastChanges gives the saved copies of tasks the modes of their sources, and the retention of the upload. A watch does
+// not commit the entries of an output that equals the published one, and its last pass cannot once their sources are gone.
+func (p *pipeline) commitLastChanges(tasks []task) error {
+	if p.watch == nil || p.hasSucceeded() {
+		return nil
+	}
+	attemptRevision := exnode.Version(p.session.GetRunStatus().GetAttemptRevision())
+	return updateEach(selectItems(tasks, func(t task) bool {
+		hasRetention := t.remote.linkRevision >= attemptRevision && t.replacedPolicy != nil && t.replacedPolicy.Retention == p.options.Retention
+		return t.saved.hasOtherMode || !t.saved.isPermanent && !hasRetention
+	}), func(t task) error {
+		source, err := p.newSourceFile(t)
+		if err == nil {
+			_, err = p.queueFile(source)()
+		}
+		return err
+	})
 }
 
 // requestReceipts tells the catalog whether the saved copies of files are about to be the only ones.

@@ -146,6 +146,8 @@ func (p *pipeline) finishRun() error {
 
 func (p *pipeline) reportClosure(closure *pb.RunClosure) {
 	if closure.GetIncompleteCount() > 0 {
+		p.totals.IncompleteOutputs = closure.GetIncompleteCount()
+		p.totals.IncompletePaths = mapItems(closure.GetIncompletePaths(), func(keptPath []byte) string { return string(keptPath) })
 		p.sendNotice(fmt.Sprintf("%d of the outputs were never completed, and stay as %q", closure.GetIncompleteCount(),
 			closure.GetIncompletePaths()))
 	}

@@ -45,6 +45,7 @@ type watch struct {
 	// signaled has the outputs whose marker or temporary name has changed in this scan, which may have missed their own change.
 	signaled []string
 	hints    *outputHints // nil once there is an output
+	names    unsavedNames
 
 	// byState has the outputs for which something remains to be done. A published one leaves it for the remove stage, if any.
 	byState                        [outputPublished + 1]map[*output]bool
@@ -69,7 +70,7 @@ type watch struct {
 
 func newWatch(tree *localsource.Tree, options WatchOptions) *watch {
 	w := &watch{untilFile: untilFile{path: options.UntilFile}, isSending: map[string]bool{}, sendCounts: map[string]int{},
-		isSealing: map[string]bool{}}
+		isSealing: map[string]bool{}, names: newUnsavedNames()}
 	for state := range w.byState {
 		w.byState[state] = map[*output]bool{}
 	}
@@ -100,6 +101,7 @@ func (w *watch) followRun(p *pipeline) error {
 	w.publisher.waitUntilIdle()
 	w.waitForStages()
 	w.applyResults()
+	w.releaseDeletions(0)
 	return cmp.Or(err, w.session.Err())
 }
 
@@ -112,7 +114,7 @@ func (w *watch) followUntilEnd() error {
 	}
 	ticker := time.NewTicker(localsource.ScanInterval)
 	defer ticker.Stop()
-	steps := []func() error{w.pollParts, w.readSignals, w.saveReadyFiles, w.publishOutputs, w.removePublished}
+	steps := []func() error{w.pollParts, w.readSignals, w.saveReadyFiles, w.withdrawDeleted, w.publishOutputs, w.removePublished}
 	for deadline := (time.Time{}); ; {
 		end, _ := w.readEnd() // the pass reads it again
 		w.applyResults()
@@ -159,6 +161,8 @@ func (w *watch) recordChange(entry *localsource.Entry) bool {
 	o, isMarker := w.outputs.findOutput(entry.RelativePath, entry.IsDir())
 	if w.recordHistory(entry, o); isMarker {
 		w.signaled = append(w.signaled, strings.TrimSuffix(entry.RelativePath, markerSuffix))
+	} else if o == nil {
+		w.recordName(entry)
 	}
 	if o != nil {
 		if entry.WriteTime().After(o.newestWrite) && !entry.IsDir() {
@@ -174,6 +178,7 @@ func (w *watch) recordChange(entry *localsource.Entry) bool {
 }
 
 func (w *watch) recordGone(relativePath string, isDirectory bool) {
+	w.names.recordDeletion(relativePath)
 	if o, _ := w.outputs.findOutput(relativePath, isDirectory); o != nil && o.source == relativePath {
 		if o.changeCount++; o.source != o.name {
 			w.signaled = append(w.signaled, o.name)

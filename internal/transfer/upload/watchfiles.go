@@ -78,6 +78,7 @@ func (w *watch) saveReadyFiles() error {
 		}
 	}
 	if err == nil { // the bytes travel while the declarations are applied
+		w.declareUnsaved(d, tasks)
 		d.openDirectories()
 		waitForDeclarations := w.startDeclarations(d)
 		var files []queuedFile
@@ -104,7 +105,7 @@ func (w *watch) isLeftToLaterStage(relativePath string, o *output) bool {
 		return relativePath != "" && temporaryPattern.MatchString(relativePath)
 	}
 	_, isSealed := w.sealedPaths[o.name]
-	return hasTemporaryName(o.name) || hasTemporaryParent(o.name) || (isSealed || w.outputs.isLeftover(o)) && !o.mustStage
+	return hasTemporaryName(o.name) || hasTemporaryParent(o.name) || (isSealed || w.outputs.isLeftover(o)) && !o.mustStage && !o.needsReplicas
 }
 
 // isLeftToOtherShards takes a file of o, which may be nil.
@@ -125,7 +126,8 @@ func (w *watch) isBlocked(o *output) bool {
 		(!final.isCompared || w.outputs.isComplete(final, runGoesOn))
 }
 
-// compareBatch omits the files of outputs that equal the published ones, since those may need no new version.
+// compareBatch omits the files of outputs that equal the published ones, since those may need no new version. Those that
+// lack replicas are sent again at their published paths.
 func (w *watch) compareBatch(batch []task) ([]task, error) {
 	var ordinary, published, staged []task
 	for _, t := range batch {
@@ -155,6 +157,11 @@ func (w *watch) compareBatch(batch []task) ([]task, error) {
 			return w.compareBatch(batch)
 		}
 	}
+	damaged, err := w.compareAll(selectItems(published, func(t task) bool { return t.output.needsReplicas && !t.IsDir() }), rereadReplicas)
+	if err != nil {
+		return nil, err
+	}
+	ordinary = append(ordinary, selectItems(damaged, func(t task) bool { return t.sameContent != 0 && !t.output.mustStage })...)
 	var changed []task
 	hasNewFile := map[*output]bool{}
 	for index, t := range published {
@@ -204,7 +211,9 @@ func (w *watch) beginFile(file queuedFile) bool {
 func (w *watch) finishFile(file queuedFile, isSaved bool, delay time.Duration) {
 	remotePath := w.getTaskPath(file.task)
 	w.addResult(func() {
-		w.scanner.Finish(file.ready, isSaved, delay)
+		if w.scanner.Finish(file.ready, isSaved, delay); isSaved {
+			delete(w.names.isDeclared, file.RelativePath)
+		}
 		if delete(w.isSending, remotePath); file.output != nil {
 			if w.sendCounts[file.output.name]--; w.sendCounts[file.output.name] == 0 {
 				delete(w.sendCounts, file.output.name)
@@ -273,7 +282,7 @@ func (w *watch) recordSent(file queuedFile, version sentVersion, err error) {
 func (w *watch) chooseRetryDelay(entry *localsource.Entry, err error) time.Duration {
 	if errors.Is(err, errNoLongerSaved) {
 		w.reportOnce(fmt.Errorf("%s: %w", entry.Path, err))
-		return 0
+		return refusalDelay
 	} else if isSourceConflict(err) || localsource.IsAbsent(err) || localsource.IsAbsent(entry.CheckUnchanged()) || errors.Is(err, errRunFailed) ||
 		connect.CodeOf(err) == connect.CodeNotFound || w.session.Err() != nil {
 		return w.options.Watch.MinAge

@@ -25,8 +25,10 @@ type outputProgress struct {
 	awaitedSince time.Time
 	// mustStage means that the output is a new version, so that even its files that equal the published ones are staged.
 	mustStage bool
+	// needsReplicas means that the remove stage has found too few replicas of the published version. It holds until the next seal.
+	needsReplicas bool
 	// These hold until the next change.
-	isExpedited, isCompared bool
+	isExpedited, isCompared, isSealed bool
 }
 
 // reopenOutput takes an output that has changed.
@@ -37,6 +39,7 @@ func (w *watch) reopenOutput(o *output) {
 
 func (w *watch) moveOutput(o *output, state outputState) {
 	w.forgetOutput(o)
+	o.isSealed = state != outputUnsealed
 	if state != outputPublished || w.options.RemoveSource && !o.newestWrite.IsZero() {
 		w.byState[state][o], w.hasNewPublication = true, w.hasNewPublication || state == outputPublished
 	}
@@ -141,7 +144,7 @@ func (w *watch) recordSealResult(c *candidate) {
 		w.reportOnce(c.err)
 		c.retryAt = time.Now().Add(failedEntryDelay)
 	case c.result != outputUnsealed && (c.isComplete || w.outputs.isUntouched(c.output)):
-		c.mustStage, c.publishedWrite, w.partsUpdatedAt = false, c.newestWrite, time.Time{}
+		c.mustStage, c.needsReplicas, c.publishedWrite, w.partsUpdatedAt = false, false, c.newestWrite, time.Time{}
 		w.moveOutput(c.output, c.result)
 		w.recordSealed(c.output)
 	case c.awaitsShards && len(c.unstaged) == 0:
@@ -196,7 +199,11 @@ func (w *watch) retryKeptOutput(r removal, entry *localsource.Entry, err error) 
 		if o := r.output; w.outputs.bySource[o.source] == o {
 			w.reopenOutput(o)
 			o.retryAt = time.Now().Add(delay)
-			w.scanner.Retry(entry.RelativePath, delay)
+			if o.needsReplicas = errors.Is(err, errNoLongerSaved); o.needsReplicas {
+				w.scanner.Retry(o.source, delay)
+			} else {
+				w.scanner.Retry(entry.RelativePath, delay)
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package outputs
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -32,12 +33,20 @@ type runCloser struct {
 }
 
 // mayCloseAddedRun reports whether an upload without a run completes one that partial uploads have left open.
-func (r *Reader) mayCloseAddedRun(run UploadRun) bool {
-	last := run.getLastAttempt()
-	if !run.upload.IsTree() || len(run.upload.Selection) > 0 || !run.record.GetIsOpen() || last != nil && countUnfinishedParts(last) > 0 {
-		return false
+// One with a selection must have that of them all.
+func (t *Transaction) mayCloseAddedRun(run UploadRun) (bool, error) {
+	last, selection := run.getLastAttempt(), run.upload.Selection
+	if !run.upload.IsTree() || len(selection) > 0 && t.PredatesFormat(6) || !run.record.GetIsOpen() || last != nil && countUnfinishedParts(last) > 0 {
+		return false, nil
+	} else if len(selection) > 0 {
+		marks, err := t.ListDirectMarks(run.root.Directory)
+		if err != nil || slices.ContainsFunc(marks, func(mark pending.Mark) bool {
+			return mark.Record.GetRunId() == run.record.GetId() && !bytes.Equal(mark.Record.GetSelection(), selection)
+		}) {
+			return false, err
+		}
 	}
-	return len(r.listRunUploads(run, func(other pending.Upload) bool { return !other.Interrupted })) == 0
+	return len(t.listRunUploads(run, func(other pending.Upload) bool { return !other.Interrupted })) == 0, nil
 }
 
 // getOpeningRunStatus returns the run of an OpenUploadResponse.
@@ -46,7 +55,9 @@ func (t *Transaction) getOpeningRunStatus(upload pending.Upload) (*pb.RunStatus,
 		return t.GetRunStatus(upload)
 	}
 	run, err := t.getUploadRun(upload)
-	if err != nil || !t.mayCloseAddedRun(run) {
+	if err != nil {
+		return nil, err
+	} else if mayClose, err := t.mayCloseAddedRun(run); !mayClose {
 		return nil, err
 	}
 	return &pb.RunStatus{State: pb.RunState_RUN_STATE_OPEN}, nil
@@ -91,7 +102,7 @@ func (t *Transaction) FinishRun(request *pb.FinishRunRequest) (*pb.FinishRunResp
 // recordSuccess reports whether the run is to close.
 func (t *Transaction) recordSuccess(run UploadRun) (bool, error) {
 	if run.upload.Run == nil {
-		return t.mayCloseAddedRun(run), nil
+		return t.mayCloseAddedRun(run)
 	} else if run.upload.Run.GetAttemptRevision() == 0 {
 		return false, core.Reject(connect.CodeInvalidArgument, "the upload of %q belongs to no attempt, so it cannot finish the run", run.upload.Root)
 	}
@@ -124,9 +135,14 @@ func (c *runCloser) closeRun() error {
 	}
 	// A move can have brought in the marks of another run.
 	err := c.VisitRootMarks(run.root.Path, func(_ namespace.Entry, id pending.MarkID, record *pb.MarkRecord) error {
-		if record.GetRunId() == 0 || record.GetOwner() != run.upload.Owner {
+		if record.GetRunId() == 0 {
 			return nil
-		} else if err := c.settleStagedOutputs(record.GetRunId(), run.root.Path); err != nil {
+		} else if record.GetOwner() != run.upload.Owner {
+			if isContinued, err := c.endContinuedRun(id, record); !isContinued || err != nil {
+				return err
+			}
+		}
+		if err := c.settleStagedOutputs(record.GetRunId(), run.root.Path); err != nil {
 			return err
 		} else if record.GetIsFromAttempt() {
 			return c.dropMarks(id)
@@ -141,7 +157,30 @@ func (c *runCloser) closeRun() error {
 	return c.SupersedeCoveredUploads(run.upload, nil)
 }
 
-// dropMarks clears the marks of an upload with their missing names, last that on the run's root.
+// endContinuedRun takes another user's mark on the root. It ends that user's run, and reports true, if the attempt that has
+// succeeded was its continuation: it covers the same sources, in a directory that is not sticky, and the run was silent throughout.
+func (c *runCloser) endContinuedRun(id pending.MarkID, record *pb.MarkRecord) (isContinued bool, _ error) {
+	run := c.succeeded
+	if c.PredatesFormat(6) || run.attempt == nil || run.root.Attributes.GetMode()&namespace.StickyBit != 0 || !c.Access.MayWrite(run.root) ||
+		!bytes.Equal(record.GetSelection(), run.upload.Selection) {
+		return false, nil
+	}
+	theirs := UploadRun{upload: run.upload, record: &pb.RunRecord{Id: record.GetRunId()}}
+	uploads := c.listRunUploads(theirs, func(pending.Upload) bool { return true })
+	if slices.ContainsFunc(uploads, func(other pending.Upload) bool { return !other.Interrupted || other.LastHeartbeat > run.upload.OpenedAt }) {
+		return false, nil
+	}
+	for _, other := range uploads {
+		if err := c.ChargeStep(abortRowCount); err != nil {
+			return false, err
+		} else if err := c.AbortUpload(other); err != nil {
+			return false, err
+		}
+	}
+	return true, c.abortRunAt(id, run.root.Path)
+}
+
+// dropMarks applies dropMark to the marks of an upload, last to that on the run's root.
 // What has been moved out of the run stays unfinished.
 func (c *runCloser) dropMarks(root pending.MarkID) error {
 	for directory, err := range c.ScanMarkedDirectories(root.Upload) {
@@ -155,9 +194,18 @@ func (c *runCloser) dropMarks(root pending.MarkID) error {
 	return c.dropMark(root, c.succeeded.root.Path)
 }
 
-// dropMark takes the path of the mark's directory, which is empty if that has been removed.
+// dropMark takes the path of the mark's directory, which is empty if that has been removed. It closes the mark, which then lasts
+// only while a name is missing in or below it. The missing names of format 4, and in entries before format 6, are dropped instead.
 func (c *runCloser) dropMark(id pending.MarkID, path string) error {
 	record, err := c.EditMark(id)
+	if err == nil && path != "" && c.IsIndexed(id.Upload) && !c.PredatesFormat(6) {
+		if record.GetRunId() != 0 || !record.GetIsClosed() {
+			if err = c.ChargeStep(1); err == nil {
+				record.IsClosed, record.RunId = true, 0
+			}
+		}
+		return err
+	}
 	if err == nil && path != "" && record.GetMissingCount() > 0 && !c.IsIndexed(id.Upload) {
 		err = c.keepFormat4Outputs(id)
 	}

@@ -135,9 +135,9 @@ func (e *Entry) openPath(path string, openFile func(string, int, fs.FileMode) (*
 	file, err := openFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err == nil {
 		// With the flag, a read of a file that is on tape fails with EAGAIN instead of waiting for its recall.
-		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0)                                           // it cannot fail for an open descriptor
-		if filesystem := e.getFilesystem(); filesystem.cachesStatus && !filesystem.hasChangeTime { // on NFS and BeeGFS the open has done it
-			refreshStatus(file)
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0) // it cannot fail for an open descriptor
+		if filesystem := e.getFilesystem(); filesystem.cachesStatus && !filesystem.hasChangeTime {
+			refreshStatus(file) // on NFS and BeeGFS the open has done it
 		}
 		return file, nil
 	} else if errors.Is(err, syscall.EWOULDBLOCK) {

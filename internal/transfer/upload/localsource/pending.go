@@ -41,13 +41,13 @@ func (s *Scanner) Finish(ready Ready, isSaved bool, retryDelay time.Duration) {
 	}
 }
 
-// Retry makes a file that counts as saved ready again after delay.
+// Retry makes the files at and below relativePath that count as saved ready again after delay.
 func (s *Scanner) Retry(relativePath string, delay time.Duration) {
-	for _, item := range s.findItems(relativePath) {
+	s.walkItems(relativePath, func(item *scanItem) {
 		if item.directory == nil && item.pending == nil {
 			s.makePending(item, time.Now().Add(delay))
 		}
-	}
+	})
 }
 
 // Expedite makes the unsaved files at and below relativePath ready now.
