@@ -5,4 +5,4 @@
 - **Cause:** `MayBeOnlyCopy` compared the entry's revision with the epoch, and every change raises that.
 - **Fix:** A file's age is that of its content ID. Rewriting such a file, or moving a directory from before the epoch, marks the directories above as possibly holding an only copy.
 - **Test:** `TestChangesAfterARestoreKeepAFileWhoseReceiptMayBeLost`.
-- **Cost:** A move of a directory reads one more row after a restore. A symlink has no content ID, so one that is moved or gets another owner still loses this protection.
+- **Cost:** A move or replacement of a directory reads one more row after a restore. A symlink has no content ID, so one that is moved or gets another owner still loses this protection.

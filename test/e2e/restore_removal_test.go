@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -46,4 +48,57 @@ func TestPutFailsIfARestoreHasLostRemovedSources(t *testing.T) {
 	require.Contains(t, put.Wait().RequireExitCode(6).Stderr, "has lost 1 files of /plain")
 	requireRemoteContent(t, c.User, "/plain/plt2/a", content)
 	c.Run("get", "/plain", t.TempDir()).RequireExitCode(6)
+}
+
+func TestWatchFailsIfARestoreHasTakenARemovedOutputBackToStaging(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 1, Managers: 1, Replicas: 1})
+	run, manager := newWatchedRun(t, c.User, "/watched"), c.Managers()[0]
+	watch := run.startWatch("--remove-source", "--output", "next:plt#")
+	run.writeAndStage("plt1/a")
+	backupPath := writeBackup(t, c)
+	run.writeAndStage("plt2/a", "plt3/a")
+	run.waitUntilRemoved("plt1")
+
+	c.Wipe(manager)
+	c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
+	c.Start(manager)
+	run.writeStatus("0")
+
+	require.Contains(t, watch.Wait().RequireExitCode(6).Stderr, `"plt1/a"`)
+	run.requireExitCodes(map[string]int{"": 6})
+}
+
+func TestPartWatchesBelowAnotherUsersDirectoryOutlastARecovery(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 1, Managers: 1, Replicas: 1})
+	putMarkerFile(c, "/project/file")
+	c.MustRun("chmod", "777", "/project")
+	const partCount = 4
+	user, manager := c.LogInNewUser("mira"), c.Managers()[0]
+	var runs []watchedRun
+	var watches []*harness.Command
+	for part := range partCount {
+		run := newWatchedRun(t, user, "/project/run")
+		runs = append(runs, run)
+		watches = append(watches, run.startWatch("--part", fmt.Sprint(part, "/", partCount), "--attempt", "job", "--output", "rename:plt#"))
+	}
+	harness.WaitUntil(t, "the watches have started", func() bool { return strings.Count(c.MustRun("uploads", "ls", "--json").Stdout, "\n") == partCount })
+
+	c.Stop(manager)
+	c.MustRun("manager", "recover", "--dir", string(manager.Directory))
+	c.Start(manager)
+	for _, run := range runs {
+		run.waitForMessage("confirm-modes")
+	}
+	c.MustRun("catalog", "confirm-modes", "--all")
+
+	for part, run := range runs {
+		run.renameIntoPlace("plt1", fmt.Sprint("rank", part), "data")
+		run.writeStatus("0")
+	}
+	for _, watch := range watches {
+		watch.Wait().RequireExitCode(0)
+	}
+	require.Equal(t, partCount, countRemoteFiles(user, "/project/run/plt1"))
 }

@@ -69,6 +69,24 @@ func TestHalfWrittenOutputsOfAnEarlierReleaseBecomeIncomplete(t *testing.T) {
 	}
 }
 
+func TestUnmarkedOutputOfAnEarlierReleaseIsIncompleteIfItsSourceHasChanged(t *testing.T) {
+	t.Parallel()
+	s := startFormat4Session(t).startDeclaredTree("/run", "disk", "")
+	s.declare("/run", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_FORMAT4_OPEN})
+	s.mustSaveFile(newTextUpdate("/run/chk1", "whole"))
+	s.mustSaveFile(newTextUpdate("/run/chk2", "half"))
+	s.AdvanceTime(time.Minute)
+	s.Log.CommandFormat = 0
+	p := s.startWatch("disk", "job", 0, 0)
+	p.mustSaveFile(newTextUpdate(p.getStagedPath("/run/chk2"), "longer"))
+
+	closure := p.requireFinish(runClosed)
+
+	require.EqualValues(t, 2, closure.GetIncompleteCount())
+	require.Contains(t, s.listPaths(), "/run/chk1")
+	require.NotContains(t, s.listPaths(), "/run/chk2")
+}
+
 func TestOutputOfAnEarlierReleaseIsItsOutermostNumberedName(t *testing.T) {
 	t.Parallel()
 	s := startFormat4Session(t).startDeclaredTree("/run", "disk", "")

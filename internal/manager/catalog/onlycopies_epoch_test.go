@@ -30,8 +30,9 @@ func TestChangesAfterARestoreKeepAFileWhoseReceiptMayBeLost(t *testing.T) {
 		savedPath string
 		change    func(session)
 	}{
-		"chmod": {"/new/output", func(s session) { s.mustSetMode("/new/output/file", 0o600, "") }},
-		"move":  {"/new/former", func(s session) { require.NoError(s.t, s.moveTree("/new/former", "/new/output")) }},
+		"chmod":              {"/new/output", func(s session) { s.mustSetMode("/new/output/file", 0o600, "") }},
+		"move of its parent": {"/old/output", func(s session) { require.NoError(s.t, s.moveTree("/old", "/new")) }},
+		"move":               {"/new/former", func(s session) { require.NoError(s.t, s.moveTree("/new/former", "/new/output")) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSession(t)

@@ -25,6 +25,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
 const (
@@ -35,6 +36,8 @@ const (
 	// unstable network, because each transfer cancels the copies in progress.
 	// Half of a short repair window replaces it, so that it cannot stop repair for a whole window.
 	minTransferInterval = time.Minute
+	// keepAliveInterval is far below the timeout of an idle connection.
+	keepAliveInterval = 15 * time.Second
 	// Rounds of probes are intervalDelayFactor times the measured delay apart, and a fault must last faultDelayFactor times that delay.
 	intervalDelayFactor = 10
 	faultDelayFactor    = 100
@@ -59,12 +62,28 @@ type Monitor struct {
 
 // Run checks whenever this manager leads, until ctx ends.
 func (m Monitor) Run(ctx context.Context) {
+	var pings sync.WaitGroup
+	defer pings.Wait()
+	pings.Go(func() { m.keepConnections(ctx) })
 	for delay := time.Duration(0); wait.Sleep(ctx, max(delay, m.getCheckInterval())) == nil; {
 		successor, probeCount := m.findSuccessor(ctx)
 		delay = time.Duration(probeCount) * intervalPerProbe
 		if successor != "" && m.transferLeadership(ctx, successor) {
 			delay = min(minTransferInterval, m.Group.GetPolicy().RepairWindow/2)
 		}
+	}
+}
+
+// keepConnections sends empty requests to the voters, so that a leader which can open no new connection can still compare itself with them.
+func (m Monitor) keepConnections(ctx context.Context) {
+	for pingedAt := (map[string]time.Time{}); wait.Sleep(ctx, minCheckInterval) == nil; {
+		due := slices.DeleteFunc(listCandidates(m.Group.Status()), func(other candidate) bool { return time.Since(pingedAt[other.Name]) < keepAliveInterval })
+		for _, other := range due {
+			pingedAt[other.Name] = time.Now()
+		}
+		survey.QueryEach(ctx, due, keepAliveInterval, func(ctx context.Context, other candidate) reach {
+			return measureReach(ctx, m.GetProber(other.Member), &pb.ProbeDepotsRequest{})
+		})
 	}
 }
 

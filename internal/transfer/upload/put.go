@@ -121,17 +121,29 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		}
 		result.TransferredBytes += earlier.TransferredBytes
 		result.RepeatedBytes += earlier.RepeatedBytes
-		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err) && !p.hasEndedBelowRoot(ctx, err) || transport.IsPermanentRefusal(err)) {
+		if !p.needsNextSession(ctx, err) {
 			return result, errors.Join(err, state.removals.getError())
 		}
 		p.prepareNextSession(err)
 		if earlier = result; p.session != nil || !isWaiting {
 			p.reportWait(err)
+		} else if errorkind.AwaitsModeConfirmation(err) {
+			p.sendNoticeOnce(errorkind.UnconfirmedModesMessage, "waiting: "+errorkind.Classify(err).Error())
 		}
 		if wait.Sleep(ctx, reopenDelay) != nil {
 			return result, context.Cause(ctx)
 		}
 	}
+}
+
+// needsNextSession takes the error that has ended this one. Any of its requests may be the first to learn of a restore or recovery.
+func (p *pipeline) needsNextSession(ctx context.Context, err error) bool {
+	if errors.Is(err, session.ErrExpired) || errorkind.IsCatalogRebuilt(err) {
+		return true
+	} else if p.watch == nil || transport.IsPermanentRefusal(err) {
+		return false
+	}
+	return isOutage(err) || p.hasHadSession && errorkind.AwaitsModeConfirmation(err) || p.hasEndedBelowRoot(ctx, err)
 }
 
 // prepareNextSession takes the error that has ended this one.

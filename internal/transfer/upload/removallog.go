@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -88,8 +89,15 @@ func (p *pipeline) listLostFiles() ([]removedFile, error) {
 
 func (p *pipeline) findLostFiles(ctx context.Context, files []removedFile) (lost []removedFile, _ error) {
 	remotes, err := statItems(p.operation, files, func(file removedFile) string { return p.getRemotePath(file.relativePath) })
+	isUnpublished, stagedErr := p.findUnpublishedContents(ctx, files)
+	if stagedErr != nil {
+		return nil, stagedErr
+	}
 	for index, remote := range remotes {
 		if remote.Content == files[index].content || remote.OutputPath != "" && remote.LinkRevision == files[index].linkRevision {
+			continue
+		} else if isUnpublished[files[index].content] {
+			lost = append(lost, files[index])
 			continue
 		}
 		if _, err := p.reader.ReadExtentPage(ctx, files[index].content, 0, 1); connect.CodeOf(err) == connect.CodeNotFound {
@@ -101,6 +109,32 @@ func (p *pipeline) findLostFiles(ctx context.Context, files []removedFile) (lost
 		}
 	}
 	return lost, err
+}
+
+// findUnpublishedContents returns those of files that a restore or recovery has taken back to staging. Without their sources, nothing seals them again.
+func (p *pipeline) findUnpublishedContents(ctx context.Context, files []removedFile) (map[exnode.ContentID]bool, error) {
+	if !p.isCatalogRebuilt {
+		return nil, nil
+	}
+	trees, err := p.reader.ListStagedTrees(ctx, p.root)
+	if err != nil {
+		return nil, err
+	}
+	var stagedPaths []string
+	for _, tree := range trees {
+		staged, _ := exnode.ParseStagedPath(string(tree))
+		for _, file := range files {
+			if rest, isBelow := strings.CutPrefix(p.getRemotePath(file.relativePath), exnode.DirectoryPrefix(path.Dir(staged.Directory))); isBelow {
+				stagedPaths = append(stagedPaths, path.Join(staged.Directory, rest))
+			}
+		}
+	}
+	entries, err := p.reader.StatPaths(ctx, stagedPaths, false)
+	isUnpublished := map[exnode.ContentID]bool{}
+	for _, entry := range entries {
+		isUnpublished[entry.Content] = entry.Content != 0
+	}
+	return isUnpublished, err
 }
 
 // declareLostFiles starts a session. It fails the Put if a restore or recovery has lost files whose sources

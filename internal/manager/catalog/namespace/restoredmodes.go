@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/changelog"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -20,7 +21,7 @@ import (
 // That takes one row for each user, and none for an entry.
 
 // ErrUnconfirmedModes is the cause of a refusal that lasts until the confirmation.
-var ErrUnconfirmedModes = errors.New("the catalog was restored or recovered")
+var ErrUnconfirmedModes = errors.New(errorkind.UnconfirmedModesMessage)
 
 func encodeUnconfirmedKey(owner string) core.Key {
 	return core.NewKey(core.TableUnconfirmed).WithString(owner)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
 	"github.com/suvela/depotfs/internal/manager/catalog/pending"
@@ -22,8 +23,10 @@ var keptPathPattern = regexp.MustCompile(`/\.[^/]+\.~[^/]+~(/|$)`)
 func (c *runCloser) closeFormat4Watches() error {
 	run := c.succeeded
 	return c.VisitRootMarks(run.root.Path, func(root namespace.Entry, id pending.MarkID, record *pb.MarkRecord) error {
-		if c.IsIndexed(id.Upload) || record.GetIsClosed() || !record.GetIsDeclared() || !c.MayClose(run.upload, root, record) {
+		if c.IsIndexed(id.Upload) || record.GetIsClosed() || !c.MayClose(run.upload, root, record) {
 			return nil
+		} else if err := c.keepOutdatedFormat4Outputs(id.Upload); err != nil || !record.GetIsDeclared() {
+			return err
 		}
 		upload, isOpen, err := c.GetUpload(id.Upload)
 		if isOpen && err == nil {
@@ -34,6 +37,40 @@ func (c *runCloser) closeFormat4Watches() error {
 		}
 		return c.dropMarks(id)
 	})
+}
+
+// keepOutdatedFormat4Outputs renames what such a watch has saved of each output that is still staged, whose source has therefore changed since.
+// On a local disk, that watch saved a half-written file without marking it.
+func (c *runCloser) keepOutdatedFormat4Outputs(watch core.UploadID) error {
+	if c.PredatesFormat(6) {
+		return nil
+	}
+	run := c.succeeded
+	for directory, err := range c.ScanStagingDirectories(run.upload.GetStagingScope(), "", nil) {
+		if err != nil {
+			return err
+		} else if directory.Path == "" || !exnode.IsWithin(directory.Path, run.root.Path) {
+			continue
+		}
+		for staged, err := range c.ScanChildren(directory.Entry, "") {
+			saved, found, savedErr := c.GetChild(*directory.Above, staged.Name, staged.IsDirectory())
+			if err := cmp.Or(err, savedErr); err != nil {
+				return err
+			} else if !found || saved.Output.GetIsPublished() {
+				continue
+			}
+			version, err := c.GetTreeVersion(saved)
+			if err == nil && uint64(version) > uint64(watch) {
+				if err = c.CheckStep(); err == nil {
+					err = c.renameIncompleteEntry(saved)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // keepFormat4Outputs precedes the dropping of a mark with missing names. It renames the outputs that those leave incomplete.

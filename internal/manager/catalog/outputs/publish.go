@@ -304,6 +304,9 @@ func (t *Transaction) mayHaveLostSource(root namespace.Entry) (bool, error) {
 
 // hasNeverHeldOnlyCopy takes the record of the directory root. A restore may have lost the receipts of an earlier epoch.
 func (t *Transaction) hasNeverHeldOnlyCopy(root namespace.Entry, directory *accounting.Directory) bool {
+	if directory.HasNoOnlyCopy && t.GetEpoch() > 0 && !t.PredatesFormat(6) {
+		root.LinkRevision = t.ReadOwnLinkRevision(root) // that of a lookup includes the moves of its ancestors
+	}
 	return directory.HasNoOnlyCopy && uint64(root.LinkRevision) >= consensus.GetEpochStart(uint64(t.Revision()))
 }
 
