@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"iter"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -22,7 +24,7 @@ const maxSymlinkCount = 40
 var errSymlinkEscapes = errors.New("a symlink points outside the file system")
 
 // FS returns the remote directory root as a read-only file system, whose
-// operations fail once ctx ends. It implements [fs.StatFS] and [fs.ReadLinkFS],
+// operations fail once ctx ends. It implements [fs.StatFS], [fs.GlobFS] and [fs.ReadLinkFS],
 // and follows relative symlinks that stay within root. Those in root itself are resolved once. Regular files are of
 // type *[File], and the Sys method of a FileInfo returns its [Entry].
 //
@@ -69,6 +71,48 @@ func (f *fileSystem) Open(name string) (fs.File, error) {
 	return file, nil
 }
 
+// Glob ignores only what is absent or, as a shell does, private. The generic [fs.Glob] would ignore an outage too.
+func (f *fileSystem) Glob(pattern string) ([]string, error) {
+	recorder := &errorRecorder{fileSystem: f}
+	matches, err := fs.Glob(recorder, pattern)
+	if err := cmp.Or(err, recorder.err); err != nil {
+		return nil, err
+	}
+	return matches, nil
+}
+
+// errorRecorder keeps the first error that [fs.Glob] must not ignore, and fails every later call with it.
+type errorRecorder struct {
+	fileSystem *fileSystem
+	err        error
+}
+
+func (r *errorRecorder) Open(name string) (fs.File, error) { return r.fileSystem.Open(name) }
+
+func (r *errorRecorder) Stat(name string) (fs.FileInfo, error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	info, err := r.fileSystem.Stat(name)
+	return info, r.recordError(err)
+}
+
+func (r *errorRecorder) ReadDir(name string) ([]fs.DirEntry, error) {
+	if info, err := r.Stat(name); err != nil || !info.IsDir() {
+		return nil, err
+	}
+	entries, err := fs.ReadDir(r.fileSystem, name)
+	return entries, r.recordError(err)
+}
+
+func (r *errorRecorder) recordError(err error) error {
+	ignored := []error{fs.ErrNotExist, fs.ErrPermission, fs.ErrInvalid, syscall.ELOOP, errSymlinkEscapes}
+	if !slices.ContainsFunc(ignored, func(kind error) bool { return errors.Is(err, kind) }) {
+		r.err = err
+	}
+	return err
+}
+
 func (f *fileSystem) Stat(name string) (fs.FileInfo, error)  { return f.getInfo("stat", name, true) }
 func (f *fileSystem) Lstat(name string) (fs.FileInfo, error) { return f.getInfo("lstat", name, false) }
 
@@ -94,7 +138,7 @@ func (f *fileSystem) lookUp(operation, name string, followsLast bool) (Entry, er
 		return Entry{}, newPathError(operation, name, fs.ErrInvalid)
 	}
 	// The catalog has no entries below a symlink, so one request resolves any path without one.
-	entry, err := f.statEntry(name)
+	entry, err := f.statEntry(name, operation == "open")
 	if errors.Is(err, ErrNotFound) || followsLast && entry.Type == exnode.TypeSymlink {
 		entry, err = f.walkPath(name, followsLast)
 	}
@@ -104,10 +148,13 @@ func (f *fileSystem) lookUp(operation, name string, followsLast bool) (Entry, er
 	return entry, nil
 }
 
-func (f *fileSystem) statEntry(name string) (Entry, error) {
+// statEntry with includesExtents returns an entry that stays readable after the file is replaced.
+func (f *fileSystem) statEntry(name string, includesExtents bool) (Entry, error) {
 	root, err := f.resolveRoot()
 	if err != nil {
 		return Entry{}, err
+	} else if includesExtents {
+		return f.client.StatRangeInPlace(f.ctx, path.Join(root, name), 0, 0)
 	}
 	return f.client.StatInPlace(f.ctx, path.Join(root, name))
 }
@@ -120,7 +167,7 @@ func (f *fileSystem) walkPath(name string, followsLast bool) (entry Entry, err e
 		if !fs.ValidPath(next) {
 			return Entry{}, errSymlinkEscapes
 		}
-		entry, err = f.statEntry(next)
+		entry, err = f.statEntry(next, false)
 		remaining = remaining[1:]
 		switch {
 		case err != nil:

@@ -84,6 +84,10 @@ func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
 // Entry describes the file as it was when it was opened.
 func (f *File) Entry() Entry { return f.entry }
 
+// ListKnownExtents returns the file's first extent once that has been read. An entry that has the
+// result as its FirstExtents stays readable after the file is replaced.
+func (f *File) ListKnownExtents() []exnode.Extent { return f.reader.ListKnownExtents() }
+
 // Stat implements [fs.File].
 func (f *File) Stat() (fs.FileInfo, error) {
 	if err := f.checkOpen("stat"); err != nil {

@@ -122,10 +122,16 @@ type PutStreamOptions struct {
 // canonical Path instead, and returns the Diversion, or the error of that save.
 type Diversion = upload.Diversion
 
+// BatchEntry is a file or a directory that [Client.RunUploadBatch] is going to save.
+type BatchEntry = upload.BatchEntry
+
 // RunUploadBatch keeps directories unfinished while runUploads saves into them with several calls, which must use its context.
 // If it fails or the process is killed, they stay so until a batch with the same identity succeeds.
-// directories must not be empty. Those below their common ancestor must exist.
-func (c *Client) RunUploadBatch(ctx context.Context, directories []string, identity string, runUploads func(context.Context) error) error {
+// directories must not be empty. Those below their common ancestor must exist. Each of entries, which must be in one of
+// directories, is a placeholder until it is saved.
+func (c *Client) RunUploadBatch(
+	ctx context.Context, directories []string, identity string, runUploads func(context.Context) error, entries ...BatchEntry,
+) error {
 	cleaned := make([]string, len(directories))
 	for index, directory := range directories {
 		var err error
@@ -133,5 +139,5 @@ func (c *Client) RunUploadBatch(ctx context.Context, directories []string, ident
 			return classifyError(err)
 		}
 	}
-	return classifyError(c.uploads.RunBatch(ctx, cleaned, identity, upload.Options{}, runUploads))
+	return classifyError(c.uploads.RunBatch(ctx, cleaned, entries, identity, upload.Options{}, runUploads))
 }

@@ -84,6 +84,8 @@ type File struct {
 	Tree Tree
 	// Checksums are those that are stored for a regular file. A brief listing omits them, and a portable exNode has only the MD5.
 	Checksums Checksums
+	// HasLateMD5 means that the file was saved without its MD5, which has been stored since.
+	HasLateMD5 bool
 	// OutputPath is the path of the published output that the entry is or lies in. It is empty if there is none.
 	OutputPath string
 	// LastReadDay is a day after which nothing at or below Path was read, saved or moved there. A brief listing omits it.

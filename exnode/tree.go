@@ -3,6 +3,7 @@ package exnode
 import (
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -73,6 +74,19 @@ func HasMarkerName(remotePath string) bool {
 // saved, and for each file that a run which is still open has saved outside a published output. Tree.Unfinished names the upload.
 func (f File) IsPlaceholder() bool {
 	return f.Type == TypeFile && f.Content == 0 && len(f.Tree.Unfinished) > 0
+}
+
+// IsUnknownName reports whether the entry is the placeholder of an absent path that an upload may have yet to declare,
+// as a file or as a directory. No listing has it.
+func (f File) IsUnknownName() bool { return f.IsPlaceholder() && f.Owner == "" }
+
+// A version has at least two digits, unlike most of the backups that "cp --backup" makes of a file with a leading dot.
+var keptNamePattern = regexp.MustCompile(`(?:^|/)\.[^/]+\.~(?:\d{2,}|incomplete(?:-\d+)?|unclosed-[0-9a-f]+)~(?:/|$)`)
+
+// HasKeptName reports whether an element of relativePath is the name of a replaced, incomplete or unclosed version, such as .NAME.~incomplete~.
+// A listing in place omits such an entry, because its reader would take that for a part of the tree. A lookup finds it.
+func HasKeptName(relativePath string) bool {
+	return strings.Contains(relativePath, ".~") && keptNamePattern.MatchString(relativePath)
 }
 
 // IsUnfinishedMarker reports whether the entry is the placeholder that [UnfinishedMarkerName] describes.

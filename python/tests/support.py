@@ -19,7 +19,7 @@ def run_depotfs(*arguments: str | os.PathLike[str], input: bytes = b"") -> bytes
 
 
 def read_unclosed_files(url: str) -> list[bytes]:
-    filesystem, (directory, name) = DepotFileSystem(), os.path.split(url)
+    filesystem, (directory, name) = DepotFileSystem(partial=True), os.path.split(url)
     return [filesystem.cat_file(path) for path in filesystem.glob(f"{directory}/.{name}.~unclosed-*~")]
 
 

@@ -68,7 +68,7 @@ def test_unclosed_file_has_all_bytes_and_is_private(
     with pytest.warns(RuntimeWarning, match="its bytes are in"):
         open_output(file_url, mode, block_size=block_size).write(content)
     assert read_unclosed_files(file_url) == [prefix + content]
-    assert [(entry["mode"], entry["size"]) for entry in DepotFileSystem().ls(run_url, detail=True)] == [
+    assert [(entry["mode"], entry["size"]) for entry in DepotFileSystem(partial=True).ls(run_url, detail=True)] == [
         (0o600, len(prefix) + size),
         (0o644, 3),
     ]
@@ -78,7 +78,7 @@ def test_unclosed_file_has_all_bytes_and_is_private(
 def test_unclosed_file_may_have_any_name(run_url: str, name: str) -> None:
     with pytest.warns(RuntimeWarning, match="its bytes are in"):
         open_output(f"{run_url}/{name}").write(b"new")
-    (path,) = DepotFileSystem().ls(run_url)
+    (path,) = DepotFileSystem(partial=True).ls(run_url)
     assert os.path.basename(path).startswith("." + name[:100])
     assert DepotFileSystem().cat_file(path) == b"new"
 
@@ -86,7 +86,7 @@ def test_unclosed_file_may_have_any_name(run_url: str, name: str) -> None:
 def test_empty_unclosed_file_saves_nothing(run_url: str) -> None:
     with pytest.warns(RuntimeWarning, match="nothing is saved"):
         open_output(f"{run_url}/data")
-    assert DepotFileSystem().ls(run_url) == []
+    assert DepotFileSystem(partial=True).ls(run_url) == []
 
 
 def test_failed_save_of_an_unclosed_file_is_reported(file_url: str) -> None:

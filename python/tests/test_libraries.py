@@ -88,5 +88,6 @@ def test_kept_version_is_no_part_of_a_parquet_dataset(run_url: str, tmp_path: Pa
     subprocess.run(["depotfs", "put", "--remove-source", tmp_path, run_url.removeprefix("depotfs://")], check=True)
     pandas.DataFrame({"mass": [2]}).to_parquet(f"{run_url}/part-0.parquet")
     assert list(pandas.read_parquet(run_url).mass) == [2]
-    (kept_path,) = fsspec.filesystem("depotfs").glob(f"{run_url}/.part-0.parquet.~*~")
+    assert len(fsspec.filesystem("depotfs").glob(f"{run_url}/*")) == 1
+    (kept_path,) = fsspec.filesystem("depotfs", partial=True).glob(f"{run_url}/.part-0.parquet.~*~")
     assert list(pandas.read_parquet(f"depotfs://{kept_path}").mass) == [1]

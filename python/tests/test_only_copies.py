@@ -25,5 +25,6 @@ def test_overwrite_keeps_an_only_copy_after_a_recursive_copy(
 
     filesystem.pipe_file(f"{path}/copy/data", b"new")
 
-    kept_contents = [filesystem.cat_file(kept) for kept in filesystem.glob(f"{path}/copy/.data.~*~")]
+    kept_paths = DepotFileSystem(partial=True).glob(f"{path}/copy/.data.~*~")
+    kept_contents = [filesystem.cat_file(kept) for kept in kept_paths]
     assert kept_contents == ([b"only copy"] if is_original_removed else [])

@@ -98,6 +98,54 @@ def test_killed_put_of_a_pattern_in_several_directories_leaves_each_unfinished(r
     assert filesystem.find(path) == [f"{path}/{name}/Header" for name in names]
 
 
+def test_matches_that_a_failed_copy_has_not_saved_are_placeholders(run_url: str) -> None:
+    filesystem, path = DepotFileSystem(), run_url.removeprefix("depotfs://")
+    filesystem.pipe({f"{path}/{name}": b"data" for name in ("run/a", "run/b", "copy/b/child")})
+    with pytest.raises(OSError):
+        filesystem.copy(f"{path}/run/*", f"{path}/copy/")
+    filesystem.rm(f"{path}/copy/b", recursive=True)
+    assert filesystem.size(f"{path}/copy/b") == len(b"data") + 1
+    filesystem.mv(f"{path}/run/b", f"{path}/run/c")
+    filesystem.copy(f"{path}/run/*", f"{path}/copy/")
+    assert filesystem.ls(f"{path}/copy") == [f"{path}/copy/a", f"{path}/copy/c"]
+
+
+def test_repeated_call_resumes_in_the_directory_that_it_has_created(run_url: str, source: Path) -> None:
+    filesystem, hook = DepotFileSystem(), ProgressHook(lambda: {}["absent"])
+    with block_reads(source / "0.dat"), pytest.raises(KeyError):
+        filesystem.put(str(source), f"{run_url}/run", recursive=True, callback=hook)
+    filesystem.put(str(source), f"{run_url}/run", recursive=True)
+    assert sorted(map(os.path.basename, filesystem.ls(f"{run_url}/run"))) == sorted(os.listdir(source))
+    filesystem.put(str(source), f"{run_url}/run", recursive=True)
+    assert filesystem.isdir(f"{run_url}/run/{source.name}")
+
+
+def test_downloaded_file_is_synced_before_it_gets_its_name(
+    file_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    destination, syncs = tmp_path / "new/copy", []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: syncs.append((os.fstat(descriptor), destination.exists())))
+    DepotFileSystem().get(file_url, str(destination))
+    expected = [(destination, False), (destination.parent, True), (tmp_path, True)]
+    assert [(status.st_ino, has_name) for status, has_name in syncs] == [
+        (path.stat().st_ino, has_name) for path, has_name in expected
+    ]
+    assert syncs[0][0].st_size == len(b"old")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "maxdepth", "expected"),
+    [("**/*1", 2, ["file1", "subdir1", "subdir1/file1"]), ("subdir1/*", 1, ["file1"])],
+)
+def test_maxdepth_of_a_pattern_selects_as_in_fsspec(
+    run_url: str, pattern: str, maxdepth: int, expected: list[str]
+) -> None:
+    filesystem, path = DepotFileSystem(), run_url.removeprefix("depotfs://")
+    filesystem.pipe({f"{path}/run/{name}": b"data" for name in ("file1", "subdir1/file1", "subdir1/nested/file")})
+    filesystem.copy(f"{path}/run/{pattern}", f"{path}/copy/", recursive=True, maxdepth=maxdepth)
+    assert filesystem.find(f"{path}/copy", withdirs=True)[1:] == [f"{path}/copy/{name}" for name in expected]
+
+
 def test_failed_copy_of_a_pattern_is_unfinished_until_it_is_repeated(
     run_url: str, caplog: pytest.LogCaptureFixture
 ) -> None:

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -44,5 +43,5 @@ func TestZarr2FailsOnAChunkThatItMayNotRead(t *testing.T) {
 
 	cluster.MustRun("chmod", "600", "/runs/array/1")
 	output := reader.runS3FS("print_array", url)
-	knownbug.ExpectFailure(t, strings.HasPrefix(output, "error:"), "through s3fs, zarr 2 reads a private chunk as fill values: "+output)
+	require.True(t, strings.HasPrefix(output, "error:"), output)
 }

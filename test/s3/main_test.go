@@ -62,6 +62,7 @@ func TestAPI(t *testing.T) {
 		"stale-md5":          testStaleMD5IsDropped,
 		"symlinks":           testSymlinksAreListedInKeyOrder,
 		"symlink-object":     testSymlinkIsAnObjectThatContainsItsTarget,
+		"symlink-prefix":     testKeysThroughASymlinkAreNotAbsent,
 		"too-few-sites":      testTooFewSites,
 		"truncated":          testTruncatedBody,
 		"unsupported":        testUnsupported,

@@ -22,7 +22,9 @@ func testMD5OfOtherFiles(t *testing.T, f fixture) {
 	options := client.PutStreamOptions{Options: client.PutOptions{Replicas: 1}}
 	_, err := f.client.PutStream(t.Context(), strings.NewReader(longContent), directory+"/long", options)
 	require.NoError(t, err)
-	require.Equal(t, computeETag(longContent), c.mustSend("HEAD", "long", "").header.Get("ETag"))
+	if header, sum := c.mustSend("HEAD", "long", "").header, md5.Sum([]byte(longContent)); header.Get("ETag") != computeETag(longContent) {
+		require.Equal(t, base64.StdEncoding.EncodeToString(sum[:]), header.Get("X-Amz-Meta-Md5chksum"))
+	}
 
 	_, err = f.client.PutStream(t.Context(), strings.NewReader(content), directory+"/earlier", client.PutStreamOptions{SkipMD5: true})
 	require.NoError(t, err)
@@ -35,10 +37,14 @@ func testMD5OfOtherFiles(t *testing.T, f fixture) {
 	multipartETag := multipartHeader.Get("ETag")
 	require.Empty(t, multipartHeader.Get("X-Amz-Meta-Md5chksum"), "a download waits for no MD5")
 
-	require.Equal(t, computeETag(content), c.mustSend("HEAD", "earlier", "").header.Get("ETag"))
-	require.Equal(t, computeETag(content), c.listPage("").Contents[0].ETag)
-	require.Equal(t, computeETag(content), c.mustSend("GET", "earlier", "", "If-Match", earlierETag).header.Get("ETag"))
-	header, sum := c.mustSend("HEAD", "multipart", "").header, md5.Sum([]byte(content))
+	require.Empty(t, c.mustSend("HEAD", "earlier", "", "User-Agent", "aws-sdk-cpp/1.11").header.Get("X-Amz-Meta-Md5chksum"), "pyarrow waits for no MD5")
+
+	header, sum := c.mustSend("HEAD", "earlier", "").header, md5.Sum([]byte(content))
+	require.Equal(t, base64.StdEncoding.EncodeToString(sum[:]), header.Get("X-Amz-Meta-Md5chksum"))
+	require.Equal(t, earlierETag, header.Get("ETag"))
+	require.Equal(t, earlierETag, c.listPage("").Contents[0].ETag)
+	require.Equal(t, earlierETag, c.mustSend("GET", "earlier", "", "If-Match", earlierETag).header.Get("ETag"))
+	header = c.mustSend("HEAD", "multipart", "").header
 	require.Equal(t, multipartETag, header.Get("ETag"))
 	require.Equal(t, base64.StdEncoding.EncodeToString(sum[:]), header.Get("X-Amz-Meta-Md5chksum"))
 }
@@ -58,12 +64,16 @@ func testStaleMD5IsDropped(t *testing.T, f fixture) {
 			save("first")
 			require.Equal(t, stated, c.mustSend("HEAD", "log", "").header.Get(md5Header))
 		}
-		save("first, second")
-		appendedSum := md5.Sum([]byte("first, second"))
-		if header := c.mustSend("HEAD", "log", "").header; header.Get("ETag") == computeETag("first, second") {
-			require.Empty(t, header.Get(md5Header))
-		} else {
-			require.Equal(t, base64.StdEncoding.EncodeToString(appendedSum[:]), header.Get(md5Header))
+		for _, content := range []string{"first, second", "FIRST"} {
+			save("first")
+			c.mustSend("HEAD", "log", "")
+			save(content)
+			changedSum := md5.Sum([]byte(content))
+			if header := c.mustSend("HEAD", "log", "").header; header.Get("ETag") == computeETag(content) {
+				require.Empty(t, header.Get(md5Header))
+			} else {
+				require.Equal(t, base64.StdEncoding.EncodeToString(changedSum[:]), header.Get(md5Header))
+			}
 		}
 	}
 }

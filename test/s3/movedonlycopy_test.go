@@ -34,9 +34,10 @@ func TestOverwriteKeepsAnOnlyCopyAfterAnS3Move(t *testing.T) {
 	c.mustSend("PUT", "42/temporary", "", "X-Amz-Copy-Source", "runs/42/checkpoint")
 	moveObject("temporary", "latest") // its original stays
 
+	partial := newBucketClient(t, user.StartGateway("--partial"), "runs") // it lists kept versions
 	for name, expectedCount := range map[string]int{"control": 1, "moved": 1, "multipart": 1, "latest": 0} {
 		c.mustSend("PUT", "42/"+name, "new")
 		c.mustSend("PUT", "42/"+name, "newer")
-		require.Len(t, c.listAllPages(url.Values{"prefix": {"42/." + name + ".~"}}), expectedCount, name)
+		require.Len(t, partial.listAllPages(url.Values{"prefix": {"42/." + name + ".~"}}), expectedCount, name)
 	}
 }

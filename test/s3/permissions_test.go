@@ -25,7 +25,7 @@ func TestGatewayActsAsItsUser(t *testing.T) {
 	// Modes are enforced.
 	other.requireContent("public", "public")
 	other.requireKeys("prefix=p", "public")
-	for _, target := range []string{"secret", "hidden/file", "?list-type=2", "?list-type=2&prefix=hidden/"} {
+	for _, target := range []string{"secret", "hidden/file", "?list-type=2", "?list-type=2&prefix=hidden/", "?list-type=2&start-after=hidden/a"} {
 		other.send("GET", target, "").requireError(403, "AccessDenied")
 	}
 	other.send("PUT", "public", "replaced").requireError(403, "AccessDenied")

@@ -25,7 +25,7 @@ func testSymlinksAreListedInKeyOrder(t *testing.T, f fixture) {
 	}
 	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
 	f.cli.MustRun("put", source, "/"+f.plain.bucket)
-	for _, prefix := range []string{"", "r/", "r/a", "r/a.", "r/a.rclonelink", "r/a/", "r/y.r"} {
+	for _, prefix := range []string{"", "r/", "r/a", "r/a.", "r/a.rclonelink", "r/a-1/", "r/y.r"} {
 		for _, delimiter := range []string{"", "/", "."} {
 			for _, pageSize := range []int{1, 2, 1000} {
 				query := url.Values{"prefix": {prefix}, "delimiter": {delimiter}, "max-keys": {strconv.Itoa(pageSize)}}
@@ -57,4 +57,16 @@ func testSymlinkIsAnObjectThatContainsItsTarget(t *testing.T, f fixture) {
 	c.requireContent(key, target)
 	c.mustSend("DELETE", key, "", "If-Match", computeETag(target))
 	c.requireKeys("", "copy")
+}
+
+func testKeysThroughASymlinkAreNotAbsent(t *testing.T, f fixture) {
+	c, source := f.plain, t.TempDir()
+	harness.WriteRandomFile(t, source+"/42/plots/a", 1)
+	require.NoError(t, os.Symlink("42", source+"/latest"))
+	f.cli.MustRun("put", source, "/"+c.bucket)
+	for _, target := range []string{"?list-type=2&prefix=latest/", "?list-type=2&prefix=latest/plots/", "latest/plots/a"} {
+		c.send("GET", target, "").requireError(409, "KeyPathConflict")
+	}
+	c.requireKeys("prefix=latest/absent/")
+	c.send("GET", "latest/plots/absent", "").requireError(404, "NoSuchKey")
 }

@@ -59,9 +59,9 @@ var operations = map[string]func(*call) error{
 	"stat": (*call).statPath, "list": (*call).listDirectory, "open": (*call).openFile, "read": (*call).readRange,
 	"write": (*call).writeFile, "copy": (*call).copyFile, "move": (*call).moveEntry,
 	"remove": (*call).removeEntry, "restore": (*call).restoreEntry, "mkdir": (*call).makeDirectory, "check-links": (*call).checkLocalLinks,
-	"put-trees":  newTransferOperation((*runningJob).putSources),
-	"get-trees":  newTransferOperation((*runningJob).getSource),
-	"copy-trees": newTransferOperation((*runningJob).copySource),
+	"put-trees":  newTransferOperation((*runningJob).putSources, (*call).statLocalSource),
+	"get-trees":  newTransferOperation((*runningJob).getSource, (*call).statRemoteSource),
+	"copy-trees": newTransferOperation((*runningJob).copySource, (*call).statRemoteSource),
 }
 
 // Serve answers requests until ctx ends, or no connection has been open for idleTimeout.

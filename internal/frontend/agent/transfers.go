@@ -70,8 +70,8 @@ type runningJob struct {
 
 // newTransferOperation returns an operation whose body is a JSON list of [transferJob]. A job that fails does not stop the others.
 // The caller cancels them by ending its side of the connection, and then still gets the last [transferReport].
-// With the query's "batch", several jobs are one [client.Client.RunUploadBatch] of that identity.
-func newTransferOperation(runJob func(*runningJob) error) func(*call) error {
+// With the query's "batch", several jobs are one [client.Client.RunUploadBatch] of that identity, whose entries statSource describes.
+func newTransferOperation(runJob func(*runningJob) error, statSource func(*call, string) client.BatchEntry) func(*call) error {
 	return func(c *call) error {
 		var jobs []transferJob
 		body, err := io.ReadAll(c.body) // net/http watches for the end of the connection only after that of the body
@@ -91,10 +91,11 @@ func newTransferOperation(runJob func(*runningJob) error) func(*call) error {
 				return
 			}
 			var directories []string
+			entries := c.listBatchEntries(jobs, statSource)
 			for _, job := range jobs {
 				directories = append(directories, path.Dir(job.getExactDestination()))
 			}
-			if err := c.Client.RunUploadBatch(c.ctx, directories, c.query.Get("batch"), runJobs); len(t.errs) == 0 {
+			if err := c.Client.RunUploadBatch(c.ctx, directories, c.query.Get("batch"), runJobs, entries...); len(t.errs) == 0 {
 				t.recordError(err)
 			}
 		}()
@@ -110,6 +111,39 @@ func newTransferOperation(runJob func(*runningJob) error) func(*call) error {
 		}
 		return nil
 	}
+}
+
+// listBatchEntries returns the copies that jobs are going to save.
+func (c *call) listBatchEntries(jobs []transferJob, statSource func(*call, string) client.BatchEntry) (entries []client.BatchEntry) {
+	var group errgroup.Group
+	var mutex sync.Mutex
+	group.SetLimit(maxConcurrentJobs)
+	for _, job := range jobs {
+		for index, source := range job.Sources {
+			group.Go(func() error {
+				entry := statSource(c, string(source))
+				entry.Path = path.Clean(transferJob{Sources: job.Sources[index:], Destination: job.Destination}.getExactDestination())
+				mutex.Lock()
+				defer mutex.Unlock()
+				entries = append(entries, entry)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // a job reports the failure of its source
+	return entries
+}
+
+func (*call) statLocalSource(source string) client.BatchEntry {
+	if info, err := os.Stat(source); err == nil {
+		return client.BatchEntry{Size: info.Size(), IsDirectory: info.IsDir()}
+	}
+	return client.BatchEntry{}
+}
+
+func (c *call) statRemoteSource(source string) client.BatchEntry {
+	entry, _ := c.findListedEntry(source, true)
+	return client.BatchEntry{Size: entry.Size, IsDirectory: entry.Type == exnode.TypeDirectory}
 }
 
 // runJobs records all errors, and returns the first except that of an absent source, which leaves nothing to finish.

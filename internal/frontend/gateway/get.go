@@ -18,7 +18,8 @@ func (c *call) headObject() error { return c.retryIfReplaced(c.sendHeaders) }
 
 func (c *call) sendHeaders() error {
 	object, err := c.store.HeadObject(c.ctx, c.name)
-	if err == nil && !c.server.config.SkipMD5 {
+	// pyarrow compares no checksum. Its SDK aborts a HEAD after 3 s, whatever interim responses it gets.
+	if err == nil && !c.server.config.SkipMD5 && !strings.Contains(c.request.UserAgent(), "aws-sdk-cpp/") {
 		object, err = c.server.md5s.AddMD5(c.ctx, object, c.response.sendContinue)
 	}
 	if err != nil {

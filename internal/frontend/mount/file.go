@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
 )
 
 const maxPreloadedBytes = 1 << 20
@@ -36,13 +37,14 @@ func (n *node) Open(requestCtx context.Context, _ uint32) (fs.FileHandle, uint32
 	if entry.IsPlaceholder() {
 		return nil, 0, n.fileSystem.convertError("open", entry.Path, client.CheckFinished(entry))
 	}
+	if entry.FirstExtents = n.getExtents(requestCtx, entry); len(entry.FirstExtents) == 0 && entry.Size > 0 {
+		current, err := n.fileSystem.statForCaller(requestCtx, entry.Path)
+		if errors.Is(err, client.ErrNotFound) || err == nil && current.Content != entry.Content {
+			n.fileSystem.staleOpenTimes.Add(entry.Path, time.Now())
+			return nil, 0, syscall.ESTALE // the kernel repeats the lookup and the open, once
+		}
+	}
 	ctx, cancel := context.WithCancel(n.fileSystem.ctx)
-	n.firstOpen.Do(func() {
-		ctx, cancel := newRequestContext(ctx, requestCtx)
-		defer cancel()
-		n.preloadContent(ctx, entry)
-	})
-	entry.FirstExtents = n.extents
 	file, err := n.fileSystem.Client.OpenEntry(ctx, entry)
 	if err != nil {
 		cancel()
@@ -51,23 +53,29 @@ func (n *node) Open(requestCtx context.Context, _ uint32) (fs.FileHandle, uint32
 	return &fileHandle{node: n, file: file, cancelReads: cancel}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
 }
 
-// preloadContent keeps a file readable after its replacement, and leaves any failure for a read to report.
-// It reads a small file instead of listing its extents, because only reads start the read-ahead of a tree.
-func (n *node) preloadContent(ctx context.Context, entry client.Entry) {
-	if entry.Size > maxPreloadedBytes {
+// getExtents returns extents that keep a file readable after its replacement, or none after a failure, which is left for a read to report.
+// It first reads a small file instead of listing its extents, because only reads start the read-ahead of a tree.
+func (n *node) getExtents(requestCtx context.Context, entry client.Entry) []exnode.Extent {
+	n.openMutex.Lock()
+	defer n.openMutex.Unlock()
+	if len(n.extents) > 0 || entry.Size == 0 {
+		return n.extents
+	}
+	ctx, cancel := newRequestContext(n.fileSystem.ctx, requestCtx)
+	defer cancel()
+	if n.wasOpened || entry.Size > maxPreloadedBytes {
 		n.extents = n.fileSystem.names.LoadExtents(ctx, entry)
-		return
+	} else if file, err := n.fileSystem.Client.OpenEntry(ctx, entry); err == nil {
+		defer file.Close()
+		content := make([]byte, entry.Size)
+		if _, err := file.ReadAt(content, 0); err == nil {
+			// The store cannot wait for a page that a read has locked, because no open has returned yet.
+			_ = n.WriteCache(0, content)
+		}
+		n.extents = file.ListKnownExtents()
 	}
-	file, err := n.fileSystem.Client.OpenEntry(ctx, entry)
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	content := make([]byte, entry.Size)
-	if length, err := file.ReadAt(content, 0); err == nil && length > 0 {
-		// The store cannot wait for a page that a read has locked, because no open has returned yet.
-		_ = n.WriteCache(0, content)
-	}
+	n.wasOpened = true
+	return n.extents
 }
 
 // Read never returns a short read before the end, which the kernel would fill with zeros.
@@ -87,8 +95,8 @@ func (h *fileHandle) readForCaller(requestCtx context.Context, buffer []byte, of
 	fileSystem := h.node.fileSystem
 	ctx, cancel := newRequestContext(fileSystem.ctx, requestCtx)
 	defer cancel()
-	for {
-		if length, err := h.file.ReadAtContext(ctx, buffer, offset); !fileSystem.shouldRetryRead(ctx, h.file.Entry().Path, err) {
+	for hasCatalogAnswered := false; ; {
+		if length, err := h.file.ReadAtContext(ctx, buffer, offset); !fileSystem.shouldRetryRead(ctx, h.file.Entry().Path, err, &hasCatalogAnswered) {
 			return length, err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/client"
@@ -54,6 +55,8 @@ type fileSystem struct {
 	// kernelCacheTime is how long the kernel may reuse a lookup.
 	kernelCacheTime time.Duration
 	outageReports   rate.Sometimes
+	// staleOpenTimes has the last time at which an open of each path found its content replaced.
+	staleOpenTimes *lru.Cache[string, time.Time]
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.
@@ -83,6 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	shared := &fileSystem{Config: config, ctx: serveCtx, names: names, kernelCacheTime: config.NameCacheTime / 2}
 	shared.outageReports.Interval = time.Minute
+	shared.staleOpenTimes, _ = lru.New[string, time.Time](maxStaleOpenPaths) // it fails only for a size below 1
 	server, err := fs.Mount(config.Directory, newNode(shared, entry), &fs.Options{
 		MountOptions: fuse.MountOptions{
 			Name: "depotfs", FsName: "depotfs", Options: []string{"ro"},

@@ -36,8 +36,10 @@ type node struct {
 	fileSystem *fileSystem
 	entry      atomic.Pointer[client.Entry]
 	fillPlan   fillPlan // shared by the open files, as the page cache is
-	firstOpen  sync.Once
-	extents    []exnode.Extent // set by firstOpen
+
+	openMutex sync.Mutex // guards the fields below
+	wasOpened bool
+	extents   []exnode.Extent // with which the content can be read from the trash
 }
 
 var _ interface {
@@ -78,6 +80,9 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 		if _, errno := n.getCurrentEntry(ctx); errno != fs.OK {
 			return nil, errno
 		}
+	}
+	if entry.IsUnknownName() { // if it was a file, a path through it would get ENOTDIR, which readers take for absence
+		err = client.CheckFinished(entry)
 	}
 	if err != nil {
 		return nil, n.fileSystem.convertError("lookup", childPath, err)

@@ -23,6 +23,8 @@ const (
 	retryInterval    = 200 * time.Millisecond
 	// maxPromptAnswerTime distinguishes a catalog that was available from one that has just returned.
 	maxPromptAnswerTime = 2 * time.Second
+	// staleOpenRetention and maxStaleOpenPaths bound fileSystem.staleOpenTimes.
+	staleOpenRetention, maxStaleOpenPaths = time.Minute, 1024
 )
 
 // newRequestContext returns a context, derived from parent, that ends if the process behind the FUSE request
@@ -59,14 +61,16 @@ func (f *fileSystem) shouldRetry(ctx context.Context, err error) bool {
 }
 
 // shouldRetryRead is shouldRetry for the result of a read.
-// An extent is missing only if the catalog, which may know other replicas, answers.
-func (f *fileSystem) shouldRetryRead(ctx context.Context, remotePath string, err error) bool {
+// An extent is missing only if the catalog, which may know other replicas, has answered promptly both before and after
+// the attempt. Otherwise the attempt may have failed in an outage that has just ended. hasCatalogAnswered is initially false.
+func (f *fileSystem) shouldRetryRead(ctx context.Context, remotePath string, err error, hasCatalogAnswered *bool) bool {
 	if f.Soft || !errors.As(err, new(*client.MissingExtentsError)) {
 		return f.shouldRetry(ctx, err)
 	}
-	startedAt := time.Now()
+	startedAt, hadAnswered := time.Now(), *hasCatalogAnswered
 	_, err = f.Client.Stat(ctx, remotePath)
-	return f.shouldRetry(ctx, err) || ctx.Err() == nil && time.Since(startedAt) > maxPromptAnswerTime
+	*hasCatalogAnswered = !f.shouldRetry(ctx, err) && time.Since(startedAt) <= maxPromptAnswerTime
+	return ctx.Err() == nil && (!hadAnswered || !*hasCatalogAnswered)
 }
 
 // statForCaller looks remotePath up for the FUSE request of requestCtx.
@@ -74,10 +78,18 @@ func (f *fileSystem) statForCaller(requestCtx context.Context, remotePath string
 	ctx, cancel := newRequestContext(f.ctx, requestCtx)
 	defer cancel()
 	for {
-		if entry, err := f.names.Stat(ctx, remotePath); !f.shouldRetry(ctx, err) {
+		if entry, err := f.statPath(ctx, remotePath); !f.shouldRetry(ctx, err) {
 			return entry, err
 		}
 	}
+}
+
+// statPath fetches the extents with the entry if an open of remotePath has just lost a race with its replacement, so that the next cannot.
+func (f *fileSystem) statPath(ctx context.Context, remotePath string) (client.Entry, error) {
+	if staleOpenTime, found := f.staleOpenTimes.Peek(remotePath); found && time.Since(staleOpenTime) < staleOpenRetention {
+		return f.Client.StatRangeInPlace(ctx, remotePath, 0, 0)
+	}
+	return f.names.Stat(ctx, remotePath)
 }
 
 // listDirectory continues after an outage behind the last entry that it has yielded.

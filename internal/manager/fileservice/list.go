@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/pattern"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -228,7 +229,7 @@ func (l *listing) appliesFilter(entry catalog.Entry) bool {
 }
 
 func (l *listing) isHidden(entry catalog.Entry) bool {
-	return entry.IsStagingDirectory() && !l.request.GetIncludeStaged()
+	return entry.IsStagingDirectory() && !l.request.GetIncludeStaged() || l.request.GetInPlace() && exnode.HasKeptName(entry.Name)
 }
 
 func (l *listing) isSelected(entry catalog.Entry) bool {
@@ -263,7 +264,7 @@ func (l *listing) shouldDescend(page *page, response *pb.ListResponse, directory
 func (l *listing) wasEntered(directory catalog.Entry) bool {
 	rest, isInside := strings.CutPrefix(string(l.request.GetStartAfter()), directory.SortKey())
 	continued := catalog.Revision(l.request.GetContinuesRevision())
-	return isInside && continued != 0 && (rest != "" || directory.Revision > continued)
+	return isInside && (rest != "" || (continued != 0 || l.request.GetInPlace()) && directory.Revision > continued)
 }
 
 // hasChanged reports whether an entry, or anything below it, has changed after the request's changed_after.

@@ -150,3 +150,36 @@ func TestPlaceholderHasNoTimeAndIsLongerThanItsSourceAndItsPredecessor(t *testin
 	f.closeUpload()
 	require.NoError(t, f.GetView().VerifyTables(core.ListDigestedTables()))
 }
+
+func TestAbsentPathThatAnUploadMayYetDeclareIsAPlaceholder(t *testing.T) {
+	f := newFixture(t).declareNames("/unlisted", "./").declareNames("/copied", "./.unlisted-7").declareNames("/run", "deep/", "./a/")
+	for path, isExpected := range map[string]bool{
+		"/unlisted/0": true, "/unlisted/0/0": true, "/copied/0": true, "/run/deep": true, "/run/deep/0/0": true,
+		"/run/other": false, "/run/dee": false, "/run/other/0": false, "/other": false,
+	} {
+		require.Equal(t, isExpected, f.isPlaceholder(path), path)
+	}
+}
+
+func TestListingInPlaceOmitsKeptVersionsThatALookupFinds(t *testing.T) {
+	f, keptPaths := newFixture(t), []string{"/run/.a.~41~/rows", "/run/.b.~incomplete-2~", "/run/.c.~unclosed-0f~"}
+	f.declareNames("/run").closeUpload()
+	f = f.declareNames("/run")
+	for _, path := range append(keptPaths, "/run/.profile.~1~", "/run/a.~41~") {
+		require.Empty(t, f.saveFile(catalogtest.NewFile(path, 1)).GetErrorMessage())
+		_, err := f.service.Stat(f.ctx, &pb.StatRequest{Path: []byte(path), InPlace: true})
+		require.NoError(t, err)
+	}
+	require.Equal(t, []string{"/run/.profile.~1~", "/run/a.~41~"}, f.listSortKeys(&pb.ListRequest{Path: []byte("/run"), Recursive: true, InPlace: true}))
+	require.Equal(t, keptPaths[:1], f.listSortKeys(&pb.ListRequest{Path: []byte("/run/.a.~41~"), InPlace: true}))
+	require.Subset(t, f.listSortKeys(&pb.ListRequest{Path: []byte("/run"), Recursive: true}), keptPaths)
+}
+
+func TestMoveOntoADeclaredNameConfirmsIt(t *testing.T) {
+	f := newFixture(t).declareNames("/run", "a", "b")
+	require.Empty(t, f.saveFile(catalogtest.NewFile("/run/source", 1)).GetErrorMessage())
+	_, err := f.service.Move(f.ctx, &pb.MoveRequest{Source: []byte("/run/source"), Destination: []byte("/run/a")})
+	require.NoError(t, err)
+	require.False(t, f.isPlaceholder("/run/a"))
+	require.True(t, f.isPlaceholder("/run/b"))
+}

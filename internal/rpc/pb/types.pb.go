@@ -1367,6 +1367,7 @@ type Checksums struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Md5           []byte                 `protobuf:"bytes,1,opt,name=md5,proto3" json:"md5,omitempty"`
 	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	IsMd5Late     bool                   `protobuf:"varint,600,opt,name=is_md5_late,json=isMd5Late,proto3" json:"is_md5_late,omitempty"` // SetChecksums has added it to a saved file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,6 +1414,13 @@ func (x *Checksums) GetSha256() []byte {
 		return x.Sha256
 	}
 	return nil
+}
+
+func (x *Checksums) GetIsMd5Late() bool {
+	if x != nil {
+		return x.IsMd5Late
+	}
+	return false
 }
 
 var File_depotfs_v1_types_proto protoreflect.FileDescriptor
@@ -1539,10 +1547,11 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12-\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x17.depotfs.v1.UploadStateR\x05state\x12\x1b\n" +
-	"\tis_direct\x18\x04 \x01(\bR\bisDirect\"5\n" +
+	"\tis_direct\x18\x04 \x01(\bR\bisDirect\"V\n" +
 	"\tChecksums\x12\x10\n" +
 	"\x03md5\x18\x01 \x01(\fR\x03md5\x12\x16\n" +
-	"\x06sha256\x18\x02 \x01(\fR\x06sha256*i\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x1f\n" +
+	"\vis_md5_late\x18\xd8\x04 \x01(\bR\tisMd5Late*i\n" +
 	"\bFileType\x12\x19\n" +
 	"\x15FILE_TYPE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eFILE_TYPE_FILE\x10\x01\x12\x17\n" +

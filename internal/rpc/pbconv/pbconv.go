@@ -143,6 +143,7 @@ func DecodeFile(message *pb.File) exnode.File {
 		HasSourceMode:      message.GetHasSourceMode(),
 		Tree:               decodeTree(message.GetTree()),
 		Checksums:          DecodeChecksums(message.GetChecksums()),
+		HasLateMD5:         message.GetChecksums().GetIsMd5Late(),
 		LastReadDay:        exnode.Day(message.GetLastReadDay()),
 		OutputPath:         string(message.GetPath()[:min(len(message.GetPath()), int(message.GetOutputPathLength()))]),
 	}

@@ -114,7 +114,7 @@ func (c *Cache) statIn(ctx context.Context, directoryPath, remotePath string) (l
 	switch {
 	case err != nil:
 		return listing.Entry{}, err
-	case cached == nil:
+	case cached == nil || c.isOmitted(remotePath):
 		return c.reader.Stat(ctx, remotePath, false)
 	case directoryPath == remotePath:
 		return cached.self, nil
@@ -124,8 +124,15 @@ func (c *Cache) statIn(ctx context.Context, directoryPath, remotePath string) (l
 		return c.statIn(ctx, remotePath, remotePath)
 	} else if found {
 		return file, nil
+	} else if marker, _ := cached.findChild(path.Join(directoryPath, exnode.UnfinishedMarkerName)); marker.IsPlaceholder() {
+		return c.reader.Stat(ctx, remotePath, false) // see [exnode.File.IsUnknownName]
 	}
 	return listing.Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", remotePath))
+}
+
+// isOmitted reports whether a listing of the root would leave remotePath out, although it may exist.
+func (c *Cache) isOmitted(remotePath string) bool {
+	return c.config.IncludeMarkers && exnode.HasKeptName(remotePath[len(c.config.Root):])
 }
 
 // List is [listing.Reader.List] for one directory, with FailOnMove, and with entries like those of Stat.
@@ -149,6 +156,9 @@ func (c *Cache) List(ctx context.Context, remotePath string) iter.Seq2[listing.E
 
 // getDirectory returns a listing that was current at some time during the call, or nil if the caller has to ask the managers.
 func (c *Cache) getDirectory(ctx context.Context, remotePath string) (*directory, error) {
+	if c.isOmitted(remotePath) {
+		return nil, nil
+	}
 	startedAt := time.Now()
 	for attempt := 0; ; attempt++ {
 		cached, requests := c.findOrRequest(remotePath, startedAt, attempt < maxAttempts)

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
@@ -34,8 +36,20 @@ type sharedSession struct {
 
 // withSession calls writeFile with a session in which no other caller is writing path.
 func (p *sessionPool) withSession(options session.Options, path string, writeFile func(*session.Session) error) error {
+	deadline := time.Now().Add(p.cluster.Timeout)
 	shared := p.acquire(options, path)
 	s, err := shared.getSession()
+	if connect.CodeOf(err) == connect.CodeUnavailable && time.Now().Before(deadline) { // the timeout was that of an earlier caller
+		p.release(shared, path, true)
+		shared = p.acquire(options, path)
+		opened := make(chan struct{})
+		go func() { defer close(opened); _, _ = shared.getSession() }()
+		select {
+		case <-opened:
+			s, err = shared.getSession()
+		case <-time.After(time.Until(deadline)):
+		}
+	}
 	if err == nil {
 		err = writeFile(s)
 	}

@@ -139,10 +139,10 @@ def pair_matches(matches: dict[str, bool], root: str, recursive: bool, maxdepth:
         parents = (prefix, *(parent.source for parent in pair.list_parents()))
         if (outer := next((pairs[parent] for parent in parents if parent in pairs), None)) is None:
             pairs[path] = pair
-        elif maxdepth:  # it counts from each match
+        elif maxdepth and matches[path]:  # it counts from each directory that matches
             depth = len(names) - outer.derived_name_count + maxdepth - 1
             pairs[outer.source] = replace(outer, maxdepth=max(outer.maxdepth or 0, depth))
-    return list(pairs.values())
+    return [pair for pair in pairs.values() if pair.maxdepth != 0 or not matches[pair.source]]
 
 
 async def pair_list(

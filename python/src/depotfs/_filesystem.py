@@ -30,7 +30,6 @@ from depotfs._arguments import (
     is_single_path,
     list_parents,
     order_parents_first,
-    pair_paths,
     to_path_list,
     unwrap_local_file,
 )
@@ -40,6 +39,7 @@ from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._local import download_file, get_default_permissions, upload_file
 from depotfs._mapper import LiteralMapper, LiteralPath
 from depotfs._reader import FileReader
+from depotfs._resumption import pair_resumably
 from depotfs._transaction import RestoringTransaction, check_no_enclosing_transaction
 from depotfs._trees import encode_jobs, make_batch_identity
 from depotfs._writer import FileWriter, TextWriter, register_closing_codecs
@@ -472,14 +472,15 @@ class DepotFileSystem(AsyncFileSystem):
         inplace: bool = False,
         **_: Any,
     ) -> None:
-        pairs = await pair_paths(self, rpath, LocalPaths(), unwrap_local_file(lpath), recursive, maxdepth)
-        get_entry = bind(self._get_file, follow_local_links=follow_local_links)
-        trees = [pair for pair in pairs if (recursive or len(pairs) > 1) and pair.maxdepth != 0]
-        await self._transfer_entries(get_entry, list_parents(pairs))
-        await self._transfer_entries(get_entry, [*set(pairs).difference(trees)], callback)
-        for parent in {os.path.dirname(tree.destination) for tree in trees}:  # the agent may have another umask
-            await run_in_thread(bind(os.makedirs, parent, exist_ok=True))
-        await self._transfer_trees("get", trees, callback, follow_local_links=follow_local_links, inplace=inplace)
+        async with pair_resumably(self, rpath, LocalPaths(), unwrap_local_file(lpath), recursive, maxdepth) as pairs:
+            get_entry = bind(self._get_file, follow_local_links=follow_local_links)
+            trees = [pair for pair in pairs if (recursive or len(pairs) > 1) and pair.maxdepth != 0]
+            await self._transfer_entries(get_entry, list_parents(pairs))
+            await self._transfer_entries(get_entry, [*set(pairs).difference(trees)], callback)
+            for parent in {os.path.dirname(tree.destination) for tree in trees}:  # the agent may have another umask
+                with suppress(FileExistsError):  # the agent reports a parent that is no directory
+                    await run_in_thread(bind(os.makedirs, parent, exist_ok=True))
+            await self._transfer_trees("get", trees, callback, follow_local_links=follow_local_links, inplace=inplace)
 
     async def _get_file(
         self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, follow_local_links: bool = False, **_: Any
@@ -506,21 +507,23 @@ class DepotFileSystem(AsyncFileSystem):
         is_str_to_path = isinstance(lpath, str) and isinstance(rpath, os.PathLike)
         if is_str_to_path and os.path.isdir(LocalPaths._strip_protocol(lpath)):
             lpath += "/"  # as in fsspec, the Path is the directory's copy, even if it exists
-        pairs = await pair_paths(LocalPaths(), lpath, self, rpath, recursive, maxdepth)
-        trees, entries = [], []
-        for pair in pairs:
-            is_file = os.path.isfile(pair.source)
-            if is_file and len(pairs) > 1 and pair.derived_name_count and mode == "overwrite":
-                trees.append(replace(pair, maxdepth=pair.maxdepth or None))
-            elif pair.maxdepth == 0 or not os.path.isdir(pair.source):
-                entries.append(pair)
-            elif mode == "overwrite":
-                trees.append(pair)
-            else:
-                raise ValueError(f"mode is {mode!r}, but the directory {pair.source!r} is merged into its destination")
-        await self._transfer_entries(self._put_file, list_parents(pairs))
-        await self._transfer_entries(bind(self._put_file, mode=mode), entries, callback)
-        await self._transfer_trees("put", trees, callback, batch=make_batch_identity(LocalPaths(), lpath))
+        async with pair_resumably(LocalPaths(), lpath, self, rpath, recursive, maxdepth) as pairs:
+            trees, entries = [], []
+            for pair in pairs:
+                is_file = os.path.isfile(pair.source)
+                if is_file and len(pairs) > 1 and pair.derived_name_count and mode == "overwrite":
+                    trees.append(replace(pair, maxdepth=pair.maxdepth or None))
+                elif pair.maxdepth == 0 or not os.path.isdir(pair.source):
+                    entries.append(pair)
+                elif mode == "overwrite":
+                    trees.append(pair)
+                else:
+                    raise ValueError(
+                        f"mode is {mode!r}, but the directory {pair.source!r} is merged into its destination"
+                    )
+            await self._transfer_entries(self._put_file, list_parents(pairs))
+            await self._transfer_entries(bind(self._put_file, mode=mode), entries, callback)
+            await self._transfer_trees("put", trees, callback, batch=make_batch_identity(LocalPaths(), lpath))
 
     async def _put_file(
         self, lpath: str, rpath: str, callback: Callback = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
@@ -541,13 +544,13 @@ class DepotFileSystem(AsyncFileSystem):
         **_: Any,
     ) -> None:
         """Unlike in fsspec, a missing source is an error by default, with ``recursive`` too."""
-        pairs = await pair_paths(self, path1, self, path2, recursive, maxdepth)
-        if on_error == "ignore":
-            pairs = list(compress(pairs, await gather_results(lambda pair: self._exists(pair.source), pairs)))
-        trees = [pair for pair in pairs if (recursive or len(pairs) > 1) and pair.maxdepth != 0]
-        await self._transfer_entries(self._cp_file, list_parents(pairs))
-        await self._transfer_entries(self._cp_file, [*set(pairs).difference(trees)])
-        await self._transfer_trees("copy", trees, DEFAULT_CALLBACK, batch=make_batch_identity(self, path1))
+        async with pair_resumably(self, path1, self, path2, recursive, maxdepth) as pairs:
+            if on_error == "ignore":
+                pairs = list(compress(pairs, await gather_results(lambda pair: self._exists(pair.source), pairs)))
+            trees = [pair for pair in pairs if (recursive or len(pairs) > 1) and pair.maxdepth != 0]
+            await self._transfer_entries(self._cp_file, list_parents(pairs))
+            await self._transfer_entries(self._cp_file, [*set(pairs).difference(trees)])
+            await self._transfer_trees("copy", trees, DEFAULT_CALLBACK, batch=make_batch_identity(self, path1))
 
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
         await self._call("copy", path1, destination=to_absolute_path(self._strip_protocol(path2)))

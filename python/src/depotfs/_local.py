@@ -1,5 +1,6 @@
 """Transfers of single files between this process and the agent, which also serve file objects, devices and pipes."""
 
+import errno
 import functools
 import os
 import re
@@ -63,6 +64,7 @@ def open_destination(destination: Any, remote_mode: int) -> Iterator[BinaryIO]:
             yield output
     else:
         path = Path(destination).resolve()
+        changed_directories = [path.parent, *(parent.parent for parent in path.parents if not parent.exists())]
         path.parent.mkdir(parents=True, exist_ok=True)
         temporary_path = path.with_name(f".depotfs-{secrets.token_hex(8)}")
         with track_temporary_file(temporary_path):
@@ -72,8 +74,25 @@ def open_destination(destination: Any, remote_mode: int) -> Iterator[BinaryIO]:
                 if path.exists():
                     temporary_path.chmod(path.stat().st_mode & 0o777)
                 yield output
+                output.flush()
+                os.fsync(output.fileno())
             with defer_cancellation():
                 temporary_path.replace(path)
+        for directory in changed_directories:
+            sync_directory(directory)
+
+
+def sync_directory(directory: Path) -> None:
+    """Do nothing if ``directory`` may not be read, or its file system cannot sync one."""
+    try:
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        if error.errno not in (errno.EACCES, errno.EINVAL, errno.ENOTSUP):
+            raise
 
 
 def upload_file(client: Client, source: str, path: str, mode: str, callback: Callback) -> None:

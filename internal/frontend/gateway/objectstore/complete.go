@@ -70,7 +70,7 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 	if err := cmp.Or(err, s.checkMultipartCopy(ctx, upload, selected)); err != nil {
 		return Properties{}, err
 	}
-	headers, err := s.dropStaleMD5(ctx, upload, selected)
+	headers, err := s.dropStaleMD5(ctx, upload)
 	if err != nil {
 		return Properties{}, err
 	}
@@ -93,8 +93,8 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 	return saved, err
 }
 
-// dropStaleMD5 returns the headers of upload, without an md5Header that is also that of a replaced object of another size than parts.
-func (s Store) dropStaleMD5(ctx context.Context, upload Upload, parts []Part) (Headers, error) {
+// dropStaleMD5 returns the headers of upload, without an md5Header that is also that of the replaced object, since the parts may differ from that.
+func (s Store) dropStaleMD5(ctx context.Context, upload Upload) (Headers, error) {
 	stated, found := upload.Headers[md5Header]
 	if !found {
 		return upload.Headers, nil
@@ -103,7 +103,7 @@ func (s Store) dropStaleMD5(ctx context.Context, upload Upload, parts []Part) (H
 	if errors.Is(err, s3error.NoSuchKey) || errors.Is(err, s3error.AccessDenied) {
 		return upload.Headers, nil
 	}
-	if replaced.GetHeadersWithMD5()[md5Header] == stated && replaced.Size != sumSizes(parts) {
+	if replaced.GetHeadersWithMD5()[md5Header] == stated {
 		return upload.Headers.withoutMD5(), nil
 	}
 	return upload.Headers, err

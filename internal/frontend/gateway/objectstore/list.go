@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -71,18 +72,29 @@ type ObjectSummary struct {
 }
 
 // ListObjects returns a page of a bucket. The catalog's order is that of S3, so this is one range scan.
-func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) (page Page[ObjectSummary], err error) {
+// If entries move between two catalog pages, as in a publication, the page ends with the first.
+func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) (Page[ObjectSummary], error) {
+	page, err := s.listPage(ctx, bucket, query, true)
+	if !errors.Is(err, client.ErrConflict) {
+		return page, err
+	} else if page.IsTruncated = true; page.LastKey != "" {
+		return page, nil
+	}
+	return s.listPage(ctx, bucket, query, false)
+}
+
+func (s Store) listPage(ctx context.Context, bucket string, query ListQuery, failsOnMove bool) (page Page[ObjectSummary], err error) {
 	directory := Name{bucket, query.Prefix[:strings.LastIndexByte(query.Prefix, '/')+1]}.getPath()
 	if exnode.ValidatePath(directory) != nil {
 		return page, s.CheckBucket(ctx, bucket)
 	}
 	options := client.ListOptions{
 		Recursive: query.Delimiter != "/", IncludeRoot: true, IncludeMarkers: !s.Partial, PageSize: query.Limit + extraCatalogEntries,
-		StartAfter: Name{bucket, max(query.StartAfter, findKeyBefore(query.Prefix))}.getSortKey(),
+		StartAfter: Name{bucket, max(query.StartAfter, findKeyBefore(query.Prefix))}.getSortKey(), FailOnMove: failsOnMove,
 	}
 	for entry, err := range s.listEntries(ctx, bucket, directory, query, options) {
 		if errors.Is(err, client.ErrNotFound) || entry.Path == directory && entry.Type != exnode.TypeDirectory {
-			return page, s.CheckBucket(ctx, bucket)
+			return page, cmp.Or(s.CheckBucket(ctx, bucket), s.checkNotThroughSymlink(ctx, directory, s.resolveDirectory))
 		} else if err != nil {
 			return page, err
 		}
@@ -98,6 +110,9 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 			break
 		}
 		isCommonPrefix := !options.Recursive && entry.Type == exnode.TypeDirectory && entry.Path != directory
+		if entry, err = s.maskIfLost(ctx, entry); err != nil {
+			return page, err
+		}
 		summary := ObjectSummary{Key: key, ETag: getETag(entry.File), Size: entry.Size, ModTime: clampTime(entry.GetArrivalTime())}
 		if (isCommonPrefix || isObject(entry.File)) && !page.addItem(query, key, summary) {
 			break
@@ -105,6 +120,15 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 		page.HasMarker = page.HasMarker || entry.IsUnfinishedMarker()
 	}
 	return page, nil
+}
+
+// resolveDirectory returns remotePath itself unless its symlinks lead to a directory.
+func (s Store) resolveDirectory(ctx context.Context, remotePath string) (string, error) {
+	entry, err := s.Client.Lookup(ctx, remotePath, client.LookupOptions{FollowLast: true})
+	if entry.Type != exnode.TypeDirectory {
+		return remotePath, err
+	}
+	return entry.Path, nil
 }
 
 // listEntries lists directory, with the entries that only the gateway adds.

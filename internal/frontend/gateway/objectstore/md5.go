@@ -41,7 +41,7 @@ type contentKey struct {
 	size, modTime int64
 }
 
-// computedMD5 is hexadecimal. Unless the catalog has stored it, it must not become the ETag, which other requests would not find.
+// computedMD5 is hexadecimal.
 type computedMD5 struct {
 	sum      string
 	isStored bool
@@ -114,9 +114,7 @@ func (s *MD5Source) AddMD5(ctx context.Context, object Object, onWait func()) (O
 				return Object{}, job.err
 			}
 		}
-		if object.entry.Checksums.MD5 = result.sum; result.isStored {
-			object.ETag = getETag(object.entry.File)
-		}
+		object.entry.Checksums.MD5 = result.sum
 		return object, nil
 	}
 }

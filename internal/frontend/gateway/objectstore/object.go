@@ -85,6 +85,8 @@ func getETag(file exnode.File) string {
 		return etag
 	} else if file.IsPlaceholder() {
 		return placeholderETag
+	} else if file.HasLateMD5 { // an unchanged object keeps its ETag
+		return getContentETag(file)
 	}
 	return cmp.Or(file.Checksums.MD5, getContentETag(file))
 }
@@ -92,7 +94,7 @@ func getETag(file exnode.File) string {
 // getContentETag stands in for an MD5 that is unknown. The part count tells clients that it is none.
 func getContentETag(file exnode.File) string { return fmt.Sprintf("%032x-1", uint64(file.Content)) }
 
-// HasETag also accepts the ETag that the object had before its MD5 was computed, since a download may have begun then.
+// HasETag also accepts the ETag that the object had before a catalog of format 5 stored its MD5.
 func (o Object) HasETag(etag string) bool {
 	return etag == o.ETag || o.entry.Content != 0 && etag == getContentETag(o.entry.File)
 }
@@ -168,7 +170,7 @@ func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (
 	if s.Partial {
 		statRange = s.Client.StatRange
 	}
-	object, err := s.lookUpObject(ctx, name, func(remotePath string) (client.Entry, error) {
+	object, err := s.lookUpForRead(ctx, name, func(remotePath string) (client.Entry, error) {
 		return statRange(ctx, remotePath, expectedRange.Offset, expectedRange.Length)
 	})
 	if entry := object.entry; err == nil && entry.IsPlaceholder() {
@@ -179,7 +181,22 @@ func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (
 
 // HeadObject returns the object that a listing shows, which can be a placeholder.
 func (s Store) HeadObject(ctx context.Context, name Name) (Object, error) {
-	return s.lookUpObject(ctx, name, func(remotePath string) (client.Entry, error) { return s.statListed(ctx, remotePath) })
+	return s.lookUpForRead(ctx, name, func(remotePath string) (client.Entry, error) {
+		entry, err := s.statListed(ctx, remotePath)
+		if err != nil {
+			return entry, err
+		}
+		return s.maskIfLost(ctx, entry)
+	})
+}
+
+// lookUpForRead is lookUpObject, but does not report a key as absent that a symlink to a directory hides.
+func (s Store) lookUpForRead(ctx context.Context, name Name, stat func(remotePath string) (client.Entry, error)) (Object, error) {
+	object, err := s.lookUpObject(ctx, name, stat)
+	if errors.Is(err, s3error.NoSuchKey) && strings.Contains(name.Key, "/") {
+		err = cmp.Or(s.checkNotThroughSymlink(ctx, name.getPath(), s.Client.ResolveParent), err)
+	}
+	return object, err
 }
 
 func (s Store) statListed(ctx context.Context, remotePath string) (client.Entry, error) {

@@ -24,6 +24,8 @@ type Store struct {
 	Replicas int
 	// Partial shows what is saved instead of placeholders, so that a copy of an unfinished tree succeeds.
 	Partial bool
+	// Lost, if set, keeps a listing and a HEAD from describing a file that has a lost extent as whole.
+	Lost *LostContents
 
 	copyRecord []byte // see withOriginal
 }
@@ -144,6 +146,21 @@ func (s Store) explainNotFound(ctx context.Context, name Name) error {
 		return err
 	}
 	return s3error.NoSuchKey.Errorf("key %q does not exist in bucket %q", name.Key, name.Bucket)
+}
+
+// checkNotThroughSymlink takes an absent path. It fails if the symlinks in its first elements lead to an entry, which a client would take for removed.
+// Following them would give one object two keys, so that a move from one to the other would delete it.
+func (s Store) checkNotThroughSymlink(ctx context.Context, remotePath string, resolve func(context.Context, string) (string, error)) error {
+	resolved, err := resolve(ctx, remotePath)
+	if errors.Is(err, client.ErrPrecondition) || err == nil && resolved == remotePath { // the first is a loop
+		return nil
+	} else if err == nil {
+		_, err = s.statListed(ctx, resolved)
+	}
+	if err != nil {
+		return ignoreNotFound(err)
+	}
+	return s3error.KeyPathConflict.Errorf("%q leads through a symlink, which the gateway does not follow; use %q", remotePath, resolved)
 }
 
 func ignoreNotFound(err error) error {

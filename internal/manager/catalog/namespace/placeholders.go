@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,13 +26,14 @@ const (
 // newUnsavedEntry returns the entry for a name in directory that has no row.
 func newUnsavedEntry(directory Entry, name string) Entry {
 	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: unsavedFileMode}
-	return Entry{Name: name, Attributes: attributes, Owner: directory.Owner, Group: directory.Group}.PlaceBelow(directory)
+	owner := cmp.Or(directory.Owner, "-") // the root has none; see [exnode.File.IsUnknownName]
+	return Entry{Name: name, Attributes: attributes, Owner: owner, Group: directory.Group}.PlaceBelow(directory)
 }
 
 func (e Entry) isUnsaved() bool { return e.IsFile() && e.Content == 0 }
 
 // RequireEntryInPlace is RequireEntry, but also finds the entries that [Walk.IncludesUnsaved] adds. In a marked directory,
-// that includes any unused name that [exnode.HasMarkerName] accepts.
+// that includes any unused name that [exnode.HasMarkerName] accepts, and the paths of [exnode.File.IsUnknownName].
 func (a *Access) RequireEntryInPlace(path string) (Entry, error) {
 	entry, lookupErr := a.RequireEntry(path)
 	parentPath, name := core.SplitPath("/" + strings.TrimPrefix(path, "/"))
@@ -41,14 +43,36 @@ func (a *Access) RequireEntryInPlace(path string) (Entry, error) {
 	parent, err := a.GetParent(Entry{Path: path})
 	if err != nil {
 		return Entry{}, err
-	} else if parent.Path != parentPath || !parent.IsDirectory() {
+	} else if !parent.IsDirectory() {
 		return entry, lookupErr
 	}
-	unsaved := newUnsavedEntry(parent, name)
-	if marks, err := a.ListPlaceholderMarks(unsaved); err != nil || len(marks) > 0 {
+	unsaved := newUnsavedEntry(parent, strings.TrimPrefix(core.JoinPath(parentPath, name), exnode.DirectoryPrefix(parent.Path)))
+	if parent.Path == parentPath {
+		if marks, err := a.ListPlaceholderMarks(unsaved); err != nil || len(marks) > 0 {
+			return unsaved, err
+		}
+	}
+	if mayDeclare, err := a.mayDeclareLater(unsaved); err != nil || mayDeclare && lookupErr != nil {
+		unsaved.Owner = ""
 		return unsaved, err
 	}
 	return entry, lookupErr
+}
+
+// mayDeclareLater reports whether an upload has not named all entries of the parent of unsaved, or has declared only
+// the subdirectory with which the name of unsaved begins. Such a name can have several elements.
+func (a *Access) mayDeclareLater(unsaved Entry) (bool, error) {
+	if exnode.HasMarkerName(unsaved.Name) || !a.MayRead(*unsaved.Above) {
+		return false, nil
+	}
+	subdirectory, _, _ := strings.Cut(unsaved.Name, "/")
+	for _, declared := range []string{pending.UndeclaredRest, pending.UnlistedPrefix, subdirectory + "/"} {
+		names, err := a.getCachingReader().ListMissingNames(unsaved.Parent, declared, 1)
+		if err != nil || len(names) > 0 && (names[0] == declared || strings.HasPrefix(names[0], pending.UnlistedPrefix)) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // ListPlaceholderMarks returns the marks that make entry a placeholder, or none if it can be read in place.
@@ -57,7 +81,7 @@ func (a *Access) ListPlaceholderMarks(entry Entry) ([]pending.Mark, error) {
 	switch {
 	case entry.IsDirectory():
 		return nil, nil
-	case entry.isUnsaved() && exnode.HasMarkerName(entry.Path) && a.MayRead(*entry.Above):
+	case entry.isUnsaved() && (exnode.HasMarkerName(entry.Path) || entry.Owner == "") && a.MayRead(*entry.Above):
 		directory, err := r.GetDirectory(entry.Parent)
 		if err != nil {
 			return nil, err

@@ -3,6 +3,7 @@ package saving
 import (
 	"bytes"
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -52,9 +53,12 @@ func (s *fileSaver) declareDirectory(path string, update *pb.FileUpdate) error {
 		return nil // nobody marks someone else's run; each commit reports its own refusal
 	}
 	for _, name := range declaration.GetConfirmedNames() {
-		if string(name) == pending.UnlistedPrefix && !s.PredatesFormat(4) {
-			err = cmp.Or(err, s.confirmUnlistedNames(directory))
-		} else {
+		switch {
+		case string(name) == pending.UnlistedPrefix && !s.PredatesFormat(4):
+			err = cmp.Or(err, s.confirmNamesOfSource(directory, pending.UnlistedPrefix))
+		case batchNamePattern.Match(name) && !s.PredatesFormat(6):
+			err = cmp.Or(err, s.confirmNamesOfSource(directory, ""), s.ConfirmName(s.upload, directory, string(name)))
+		default:
 			err = cmp.Or(err, s.ConfirmName(s.upload, directory, string(name)))
 		}
 	}
@@ -71,14 +75,17 @@ func (s *fileSaver) declareDirectory(path string, update *pb.FileUpdate) error {
 	return cmp.Or(err, s.applyExpectation(directory, declaration))
 }
 
-// confirmUnlistedNames states that the upload has found entries in a directory that an earlier one of its source could not list.
-func (s *fileSaver) confirmUnlistedNames(directory namespace.Entry) error {
+// batchNamePattern matches the name that stands for a batch of uploads. Its confirmation ends all that the batch has declared, in earlier attempts too.
+var batchNamePattern = regexp.MustCompile(`^\./batch-[0-9a-f]{64}$`)
+
+// confirmNamesOfSource confirms the names with namePrefix in the marks that the upload's source has left.
+func (s *fileSaver) confirmNamesOfSource(directory namespace.Entry, namePrefix string) error {
 	sourceID := s.upload.EncodeMark().GetSourceId()
 	return s.VisitMarks(directory.Directory, func(id pending.MarkID, record *pb.MarkRecord) error {
 		if len(sourceID) == 0 || !bytes.Equal(record.GetSourceId(), sourceID) || record.GetMissingCount() == 0 {
 			return nil
 		}
-		names, _, err := core.Collect(s.ScanMissingNamesWithPrefix(id, pending.UnlistedPrefix), -1)
+		names, _, err := core.Collect(s.ScanMissingNamesWithPrefix(id, namePrefix), -1)
 		for _, name := range names {
 			err = cmp.Or(err, s.DeleteMissingName(id, string(name)))
 		}

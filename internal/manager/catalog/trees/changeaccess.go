@@ -171,7 +171,9 @@ func (t *Transaction) SetChecksums(request *pb.SetChecksumsRequest) (*pb.SetChec
 		if !entry.IsFile() || !t.Access.MayWrite(entry) {
 			continue
 		}
-		content.Checksums = mergeChecksums(content.Checksums, item.GetChecksums())
+		stored := content.Checksums
+		content.Checksums = mergeChecksums(stored, item.GetChecksums())
+		content.Checksums.IsMd5Late = stored.GetIsMd5Late() || len(stored.GetMd5()) == 0 && !t.PredatesFormat(6)
 		t.WriteContent(&content)
 		response.StoredItems++
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
+	"github.com/suvela/depotfs/internal/manager/catalog/pending"
 	"github.com/suvela/depotfs/internal/manager/catalog/privacy"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -92,6 +93,11 @@ func (m *TreeMover) MoveEntry(source namespace.Entry, destinationPath string) er
 	}
 	if err := cmp.Or(m.RecordRemoval(source, destinationPath), m.AttachEntry(source, destination)); err != nil {
 		return err
+	}
+	if !source.IsDirectory() && !m.PredatesFormat(6) {
+		if err := m.ConfirmPath(pending.Upload{}, destinationPath); err != nil {
+			return err
+		}
 	}
 	return m.MoveOpenName(source, destinationPath, destination.Existing)
 }

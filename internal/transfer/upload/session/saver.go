@@ -278,7 +278,11 @@ func (s *Session) deliverReplies(batch []*queuedUpdate, request *pb.SaveFilesReq
 	}
 	depots := pbconv.NewDepotTable(response.GetDepots())
 	findUnsaved := sync.OnceValues(func() (map[exnode.ContentID]bool, error) {
-		return s.cluster.FindUnsaved(s.ctx, listCommittedContents(response))
+		ctx := s.ctx
+		if s.options.IsShared { // the failure of another caller's request ends that
+			ctx = s.parent
+		}
+		return s.cluster.FindUnsaved(ctx, listCommittedContents(response))
 	})
 	for index, queued := range batch {
 		queued.reply <- saveReply{
