@@ -90,7 +90,7 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	// The methods of these two services narrow the roles further.
 	mountFor(identity.AllRoles...)(guardCatalog(pbconnect.NewAccessServiceHandler(m.access, small)))
 	mountFor(identity.RoleUser, identity.RoleAdmin, identity.RoleManager)(guardCatalog(pbconnect.NewGroupServiceHandler(groupservice.Service{
-		Node: m.node, Store: m.store, Catalog: m.catalog, Inventory: m.recoverer, DescribeHealth: m.describeHealth,
+		Node: m.node, Store: m.store, Catalog: m.catalog, Activity: m.activity, Inventory: m.recoverer, DescribeHealth: m.describeHealth,
 		RepeatRevocations: func(ctx context.Context) error { return m.repeatRevocations(ctx, config) },
 	}, small)))
 

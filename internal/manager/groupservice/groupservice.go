@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/manager/activity"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/inventory"
@@ -23,6 +24,7 @@ type Service struct {
 	Node           *consensus.Node
 	Store          *catalog.Store
 	Catalog        *catalog.Catalog
+	Activity       *activity.Recorder
 	Inventory      inventory.Recoverer
 	DescribeHealth func() *pb.ManagerHealth
 	// RepeatRevocations commits the revocations that only the depots have kept.
@@ -59,6 +61,7 @@ func (s Service) RemoveManager(ctx context.Context, request *pb.RemoveManagerReq
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	default:
+		s.Activity.RecordManagerRemoval(catalog.GetCaller(ctx), request.GetName())
 		return &pb.RemoveManagerResponse{}, nil
 	}
 }
