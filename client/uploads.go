@@ -57,8 +57,8 @@ func (c *Client) ListUploads(ctx context.Context, remotePath string) ([]Upload, 
 	return decodeUploads(response.GetUploads()), classifyError(err)
 }
 
-// AbortUploads ends the caller's uploads at or below remotePath, and clears the unfinished marks of the caller's
-// directories there; an admin acts on everyone's. Saved files stay, and the tree then reads as a finished one.
+// AbortUploads ends the caller's uploads at or below remotePath, and clears their unfinished marks
+// there; an admin acts on everyone's. Saved files stay, and the tree then reads as a finished one.
 // It returns the uploads as they were, and fails with [ErrNotFound] if there are none.
 func (c *Client) AbortUploads(ctx context.Context, remotePath string) ([]Upload, error) {
 	result, err := c.AbortRun(ctx, remotePath)
@@ -67,6 +67,16 @@ func (c *Client) AbortUploads(ctx context.Context, remotePath string) ([]Upload,
 
 // AbortRun is AbortUploads, and also names the outputs that the runs which it closes have left incomplete.
 func (c *Client) AbortRun(ctx context.Context, remotePath string) (AbortResult, error) {
+	return c.abortUploads(ctx, remotePath, false)
+}
+
+// AbortRunsOfAllUsers is AbortRun, and also clears the marks that other users' interrupted or ended uploads
+// have left on the caller's directories, which closes their runs. It spares directories with mode 1777.
+func (c *Client) AbortRunsOfAllUsers(ctx context.Context, remotePath string) (AbortResult, error) {
+	return c.abortUploads(ctx, remotePath, true)
+}
+
+func (c *Client) abortUploads(ctx context.Context, remotePath string, includesOtherUsers bool) (AbortResult, error) {
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {
 		return AbortResult{}, err
@@ -74,7 +84,9 @@ func (c *Client) AbortRun(ctx context.Context, remotePath string) (AbortResult, 
 	var aborted []*pb.UploadInfo
 	closure := &pb.RunClosure{}
 	for {
-		batch, err := c.uploadService.AbortUploads(ctx, &pb.AbortUploadsRequest{RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), IsBatched: true})
+		batch, err := c.uploadService.AbortUploads(ctx, &pb.AbortUploadsRequest{
+			RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), IsBatched: true, IncludesOtherUsers: includesOtherUsers,
+		})
 		if code := connect.CodeOf(err); len(aborted) > 0 && (code == connect.CodeNotFound || code == connect.CodePermissionDenied) {
 			err = nil // the previous batch was the last
 		}

@@ -35,21 +35,32 @@ func (a *app) newUploadsCommand() *cobra.Command {
 			Args:    cobra.MaximumNArgs(1),
 			RunE:    a.printUploads((*client.Client).ListUploads),
 		},
-		&cobra.Command{
-			Use:   "abort REMOTE",
-			Short: "End your uploads at or below a path, and accept the tree as it is",
-			Long: `End your uploads at or below REMOTE, and list them as they were.
+		a.newAbortCommand())
+}
+
+func (a *app) newAbortCommand() *cobra.Command {
+	var includesOtherUsers bool
+	command := &cobra.Command{
+		Use:   "abort REMOTE",
+		Short: "End your uploads at or below a path, and accept the tree as it is",
+		Long: `End your uploads at or below REMOTE, and list them as they were.
 
 The files that they saved stay, and the tree then reads as a finished one. An
 output that was never completed stays as .NAME.~incomplete~. To complete the
 tree instead, run the same "put" again.`,
-			Args: cobra.ExactArgs(1),
-			RunE: a.printUploads(func(c *client.Client, ctx context.Context, root string) ([]client.Upload, error) {
-				result, err := c.AbortRun(ctx, root)
-				a.printIncompleteOutputs(result)
-				return result.Uploads, err
-			}),
-		})
+		Args: cobra.ExactArgs(1),
+		RunE: a.printUploads(func(c *client.Client, ctx context.Context, root string) ([]client.Upload, error) {
+			abort := c.AbortRun
+			if includesOtherUsers {
+				abort = c.AbortRunsOfAllUsers
+			}
+			result, err := abort(ctx, root)
+			a.printIncompleteOutputs(result)
+			return result.Uploads, err
+		}),
+	}
+	command.Flags().BoolVar(&includesOtherUsers, "all-users", false, "also accept what other users' interrupted uploads have left in your directories, which closes their runs")
+	return command
 }
 
 func (a *app) printIncompleteOutputs(result client.AbortResult) {

@@ -80,3 +80,24 @@ func TestChmodOpensOnlyTheStagedEntriesThatAChmodHasClosed(t *testing.T) {
 	p.chmodPath("/run/plt", 0o755, true)
 	require.Equal(t, []bool{true, false}, []bool{p.isReadableBy("bob", staged+"/closed"), p.isReadableBy("bob", staged+"/private")})
 }
+
+func TestStagedDirectoryOpensOnlyOnceItsStaleEntriesAreGone(t *testing.T) {
+	t.Parallel()
+	p := startSession(t).startWatch("disk", "job", 0, 0)
+	staged := p.getStagedPath("/run/plt")
+	p.mustSaveFile(newDirectoryUpdate(staged, 0o700))
+	p.mustSaveFile(newTextUpdate(staged+"/old", "private"))
+	var seal *pb.Seal
+	for range 2 { // the second commit has the same modification time, as after a chmod of the source
+		seal = p.stage("/run/plt", "new=public")
+		require.False(t, p.isReadableBy("bob", staged+"/old"))
+	}
+	require.True(t, p.getEntry(staged).HasSourceMode(), "a client would not send the mode again")
+
+	require.NoError(t, getResultError(p.saveFile(&pb.FileUpdate{Path: []byte(staged + "/old"), DiscardsStaged: true})))
+	update := newDirectoryUpdate(staged, 0o755)
+	update.Commit.HasNoStaleEntries = true
+	p.mustSaveFile(update)
+	p.requireSeal(published, "/run/plt", seal)
+	require.True(t, p.isReadableBy("bob", "/run/plt/new"))
+}

@@ -1315,9 +1315,11 @@ type FileCommit struct {
 	// arrival for subscribers, and does it take the place of a file whose source was removed.
 	SameContentId uint64 `protobuf:"varint,30,opt,name=same_content_id,json=sameContentId,proto3" json:"same_content_id,omitempty"`
 	// The upload has declared this name. If another has saved or confirmed it since, the directory stays open until this upload completes.
-	IsDeclared    bool `protobuf:"varint,40,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDeclared bool `protobuf:"varint,40,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
+	// Of a staged directory: all that is staged in it is still in its source. Otherwise its mode opens only while it is empty.
+	HasNoStaleEntries bool `protobuf:"varint,60,opt,name=has_no_stale_entries,json=hasNoStaleEntries,proto3" json:"has_no_stale_entries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FileCommit) Reset() {
@@ -1458,6 +1460,13 @@ func (x *FileCommit) GetSameContentId() uint64 {
 func (x *FileCommit) GetIsDeclared() bool {
 	if x != nil {
 		return x.IsDeclared
+	}
+	return false
+}
+
+func (x *FileCommit) GetHasNoStaleEntries() bool {
+	if x != nil {
+		return x.HasNoStaleEntries
 	}
 	return false
 }
@@ -2289,12 +2298,13 @@ func (x *UploadInfo) GetShard() *Shard {
 // and on the marks in the caller's directories; for an admin, on all. It fails with not_found if
 // ListUploads has nothing for path, and with permission_denied if all of that belongs to others.
 type AbortUploadsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	IsBatched     bool                   `protobuf:"varint,3,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"` // stop after a bounded number of rows; the caller repeats the request while has_more is set
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	RequestId          []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path               []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	IsBatched          bool                   `protobuf:"varint,3,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`                              // stop after a bounded number of rows; the caller repeats the request while has_more is set
+	IncludesOtherUsers bool                   `protobuf:"varint,4,opt,name=includes_other_users,json=includesOtherUsers,proto3" json:"includes_other_users,omitempty"` // also clear their marks on the caller's directories; implied before catalog format 6
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AbortUploadsRequest) Reset() {
@@ -2344,6 +2354,13 @@ func (x *AbortUploadsRequest) GetPath() []byte {
 func (x *AbortUploadsRequest) GetIsBatched() bool {
 	if x != nil {
 		return x.IsBatched
+	}
+	return false
+}
+
+func (x *AbortUploadsRequest) GetIncludesOtherUsers() bool {
+	if x != nil {
+		return x.IncludesOtherUsers
 	}
 	return false
 }
@@ -2693,7 +2710,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xc2\x05\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xf3\x05\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -2718,7 +2735,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"is_receipt\x18\x0e \x01(\bR\tisReceipt\x12&\n" +
 	"\x0fsame_content_id\x18\x1e \x01(\x04R\rsameContentId\x12\x1f\n" +
 	"\vis_declared\x18( \x01(\bR\n" +
-	"isDeclaredB\r\n" +
+	"isDeclared\x12/\n" +
+	"\x14has_no_stale_entries\x18< \x01(\bR\x11hasNoStaleEntriesB\r\n" +
 	"\v_if_versionB\x17\n" +
 	"\x15_if_only_copy_version\"\xaf\x02\n" +
 	"\x11SaveFilesResponse\x120\n" +
@@ -2793,13 +2811,14 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\rhas_open_root\x18\t \x01(\bR\vhasOpenRoot\x12(\n" +
 	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\x12(\n" +
 	"\x05shard\x18\x84\x02 \x01(\v2\x11.depotfs.v1.ShardR\x05shardJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"g\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x99\x01\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +
-	"is_batched\x18\x03 \x01(\bR\tisBatched\"\x95\x01\n" +
+	"is_batched\x18\x03 \x01(\bR\tisBatched\x120\n" +
+	"\x14includes_other_users\x18\x04 \x01(\bR\x12includesOtherUsers\"\x95\x01\n" +
 	"\x14AbortUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x120\n" +

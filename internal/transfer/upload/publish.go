@@ -286,26 +286,31 @@ func (p *pipeline) compareAndSeal(candidates []*candidate) error {
 
 // prepareStaged gives a staged output that has all of its files the directories of its source, and nothing more.
 func (p *pipeline) prepareStaged(staged []task) (hasChanged bool, err error) {
-	var directories []*session.Declaration
-	for _, t := range staged {
-		if t.IsDir() && !t.isUnchanged() {
-			attributes, _ := readAttributes(t.Entry) // only a symbolic link can fail
-			directories = append(directories, &session.Declaration{Path: t.remotePath, Commit: p.options.newCommit(attributes, 0)})
-			if err := p.discardOtherType(t); err != nil {
-				return true, err
-			}
-		}
-	}
-	p.session.StartDeclarations(directories)
-	for _, directory := range directories {
-		if _, err := directory.Wait(); err != nil {
+	directories := selectItems(staged, func(t task) bool { return t.IsDir() && !t.isUnchanged() })
+	for _, t := range directories {
+		if err := p.discardOtherType(t); err != nil {
 			return true, err
 		}
 	}
-	if staged[0].remote.entryCount != int64(len(staged)) || slices.ContainsFunc(staged, lacksContent) {
-		return true, p.discardStaleEntries(staged)
+	mayHaveStaleEntries := staged[0].remote.entryCount != int64(len(staged)) || slices.ContainsFunc(staged, lacksContent)
+	if mayHaveStaleEntries && staged[0].remote.isDirectory { // first, because a directory's new mode may open them
+		if err := p.discardStaleEntries(staged); err != nil {
+			return true, err
+		}
 	}
-	return len(directories) > 0, nil
+	declarations := mapItems(directories, func(t task) *session.Declaration {
+		attributes, _ := readAttributes(t.Entry) // only a symbolic link can fail
+		commit := p.options.newCommit(attributes, 0)
+		commit.HasNoStaleEntries = true
+		return &session.Declaration{Path: t.remotePath, Commit: commit}
+	})
+	p.session.StartDeclarations(declarations)
+	for _, declaration := range declarations {
+		if _, err := declaration.Wait(); err != nil {
+			return true, err
+		}
+	}
+	return mayHaveStaleEntries || len(directories) > 0, nil
 }
 
 // sealOutput follows the comparison of c with its staged version.

@@ -42,9 +42,12 @@ func (t *Transaction) AbortUploads(request *pb.AbortUploadsRequest) (*pb.AbortUp
 		if !exists && !isBelowPath {
 			continue // it only may yet create path
 		}
+		if !t.Access.IsOwner(info.GetOwner()) && !request.GetIncludesOtherUsers() && !t.PredatesFormat(6) {
+			continue
+		}
 		isAborted, err := t.AcceptOpenFile(entry, info)
 		if err == nil && !isAborted {
-			isAborted, err = closer.abortListedUpload(info, path, exists && entry.IsDirectory() && t.Access.IsOwner(entry.Owner), &rowBudget)
+			isAborted, err = closer.abortListedUpload(info, path, exists && entry.IsDirectory() && t.MayOverruleMarks(entry), &rowBudget)
 		}
 		if errors.Is(err, core.ErrStepFull) {
 			isAborted, rowBudget = true, 0
@@ -103,7 +106,7 @@ func (c *runCloser) clearListedMarks(upload core.UploadID, path string, isOwn bo
 		if shouldClear && !isOwn {
 			var entry namespace.Entry
 			entry, _, err = c.GetEntry(directory.Path)
-			shouldClear = err == nil && c.Access.IsOwner(entry.Owner)
+			shouldClear = err == nil && c.MayOverruleMarks(entry)
 		}
 		if shouldClear {
 			if err := c.abortRunAt(pending.MarkID{Upload: upload, Directory: directory.ID}, path); err != nil {

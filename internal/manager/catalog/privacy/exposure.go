@@ -249,7 +249,7 @@ func (t *Transaction) FindStagedPredecessor(path string, fileType pb.FileType) (
 }
 
 // resolveStagedSave returns the path, parent and predecessor by which RestrictSavedEntry limits a staged entry, and gives it its group.
-// A staged directory's own earlier mode counts only if chmod has set it.
+// A staged directory's own earlier mode counts only if chmod has set it; see also LimitStagedDirectoryMode.
 func (t *Transaction) resolveStagedSave(entry *namespace.Entry, path string, parent namespace.Entry, replaced *namespace.Entry) (string, namespace.Entry, *namespace.Entry, error) {
 	staged, _ := exnode.ParseStagedPath(path)
 	if parent.IsStagingDirectory() {
@@ -265,6 +265,19 @@ func (t *Transaction) resolveStagedSave(entry *namespace.Entry, path string, par
 		entry.Group = predecessor.Group
 	}
 	return staged.FinalPath, parent, predecessor, err
+}
+
+// LimitStagedDirectoryMode returns the mode for a directory that is saved at a staged path before its stale entries have been
+// discarded. One that has entries does not open, because its source may have been created anew without them.
+func (t *Transaction) LimitStagedDirectoryMode(path string, mode uint32) (uint32, error) {
+	existing, _, err := t.Access.GetEntry(path)
+	if !existing.IsDirectory() || existing.ModePendingFrom == t.Saving.Upload.ID || existing.ModePendingFrom == namespace.AnyUpload {
+		return mode, err
+	}
+	for _, err := range t.ScanChildren(existing, "") {
+		return filemode.LimitReplacement(mode, existing.Attributes.GetMode(), true), err
+	}
+	return mode, nil
 }
 
 // NewReservedPathError rejects a path with the name of a staging directory.

@@ -417,9 +417,15 @@ func (s *fileSaver) saveStagedEntry(staged exnode.StagedPath, update *pb.FileUpd
 	case update.GetDeclaration() != nil && commit == nil:
 		result.Version = uint64(s.Revision())
 		return nil
-	default:
-		return s.saveEntry(update, extents, result)
+	case commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_DIRECTORY && !commit.GetHasNoStaleEntries() && !s.PredatesFormat(6):
+		mode, err := s.LimitStagedDirectoryMode(path, commit.GetAttributes().GetMode())
+		if err != nil {
+			return err
+		}
+		update = proto.CloneOf(update)
+		update.Commit.Attributes.Mode = mode
 	}
+	return s.saveEntry(update, extents, result)
 }
 
 // resendSealedFile lets a part replace the replicas of a file that it has sealed, and rejects any other change of the whole.

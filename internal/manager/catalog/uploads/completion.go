@@ -32,7 +32,12 @@ func (t *Transaction) MayClose(upload pending.Upload, directory namespace.Entry,
 
 // MayCloseCovered is MayClose for a mark whose selection does not matter.
 func (t *Transaction) MayCloseCovered(directory namespace.Entry, mark *pb.MarkRecord) bool {
-	return len(mark.GetFileName()) == 0 && mark.GetRunId() == 0 && (t.MayModify(mark.GetOwner()) || t.MayModify(directory.Owner))
+	return len(mark.GetFileName()) == 0 && mark.GetRunId() == 0 && (t.MayModify(mark.GetOwner()) || t.MayOverruleMarks(directory))
+}
+
+// MayOverruleMarks reports whether the caller may clear other users' marks on a directory. The owner of an implicit parent is only its first user.
+func (t *Transaction) MayOverruleMarks(directory namespace.Entry) bool {
+	return t.IsAdmin() || t.MayModify(directory.Owner) && (directory.Attributes.GetMode() != namespace.SharedDirectoryMode || t.PredatesFormat(6))
 }
 
 // ConfirmName records that upload has saved a child of directory, or has found it saved.
