@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,4 +127,35 @@ func TestEmptyPartDropsNothingThatItHad(t *testing.T) {
 	first.publish("/run/lone", "a=2")
 	first.requireFinish(runClosed)
 	require.Equal(t, []string{".both.~incomplete~/a=2", "both/a=1", "both/b=1", "lone/a=2"}, s.listTexts("/run"))
+}
+
+func TestPlainPartsAfterWatchesAcceptNoEmptyPart(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	for index, expected := range []pb.OutputState{published, sealed} {
+		startPart := func(part uint32) publisher {
+			return s.startPublisher("/run", "disk", &pb.RunRequest{
+				AttemptId: []byte{byte(index)}, Part: part, PartCount: 2, StartTimeUnixNanos: firstWriteTime + 1,
+			})
+		}
+		startPart(1).requireFinish(runOpen)
+		first, output := startPart(0), "/run/"+expected.String()
+		first.requireSeal(expected, output, first.stageMatch(output, "", "a=1"))
+		startTwoParts(s, "killed")
+	}
+}
+
+func TestStartFromASlowClockIsConverted(t *testing.T) {
+	t.Parallel()
+	s, ownStart := startSession(t), time.Now()
+	startPart := func(part uint32, start time.Time, offset time.Duration) time.Time {
+		p := s.startPublisher("/run", "disk", &pb.RunRequest{
+			AttemptId: []byte("job"), Part: part, PartCount: 2, IsWatch: true,
+			StartTimeUnixNanos: start.Add(offset).UnixNano(), SendTimeUnixNanos: time.Now().Add(offset).UnixNano(),
+		})
+		return time.Unix(0, p.opened.GetRun().GetStartTimeUnixNanos())
+	}
+	firstStart := ownStart.Add(-10 * time.Hour)
+	startPart(1, firstStart, -100*time.Hour)
+	require.WithinDuration(t, firstStart, startPart(0, ownStart, 0), time.Hour)
 }

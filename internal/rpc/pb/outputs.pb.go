@@ -258,11 +258,12 @@ type RunRequest struct {
 	PartCount          uint32 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`                                 // zero if the client was not told about parts, and takes its source for the whole
 	StartTimeUnixNanos int64  `protobuf:"fixed64,4,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // by the client's clock; the catalog only stores the attempt's least
 	// From the RunStatus of the client's earlier upload, if it has had one. The request then continues that attempt.
-	AttemptRevision uint64 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"`
-	IsWatch         bool   `protobuf:"varint,6,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"`       // it publishes no mere subset of a published output
-	IsPartial       bool   `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"` // the attempt's success leaves the run open, as an upload without an attempt does
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	AttemptRevision   uint64 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"`
+	IsWatch           bool   `protobuf:"varint,6,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"`                                      // it publishes no mere subset of a published output
+	IsPartial         bool   `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`                                // the attempt's success leaves the run open, as an upload without an attempt does
+	SendTimeUnixNanos int64  `protobuf:"fixed64,600,opt,name=send_time_unix_nanos,json=sendTimeUnixNanos,proto3" json:"send_time_unix_nanos,omitempty"` // of this request, by the client's clock
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RunRequest) Reset() {
@@ -344,10 +345,17 @@ func (x *RunRequest) GetIsPartial() bool {
 	return false
 }
 
+func (x *RunRequest) GetSendTimeUnixNanos() int64 {
+	if x != nil {
+		return x.SendTimeUnixNanos
+	}
+	return 0
+}
+
 type RunStatus struct {
 	state                      protoimpl.MessageState `protogen:"open.v1"`
 	State                      RunState               `protobuf:"varint,1,opt,name=state,proto3,enum=depotfs.v1.RunState" json:"state,omitempty"`
-	StartTimeUnixNanos         int64                  `protobuf:"fixed64,2,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // of the upload's attempt
+	StartTimeUnixNanos         int64                  `protobuf:"fixed64,2,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // of the upload's attempt, by its client's clock
 	HasSucceeded               bool                   `protobuf:"varint,3,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`                        // the upload's part has, so it may only request receipts and repeat seals
 	UnfinishedPartCount        uint32                 `protobuf:"varint,4,opt,name=unfinished_part_count,json=unfinishedPartCount,proto3" json:"unfinished_part_count,omitempty"`
 	AttemptRevision            uint64                 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"`                                         // at which the attempt began
@@ -1146,8 +1154,11 @@ type AttemptRecord struct {
 	IsContested        bool                   `protobuf:"varint,7,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
 	IsPartial          bool                   `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	FailedParts        []byte                 `protobuf:"bytes,400,opt,name=failed_parts,json=failedParts,proto3" json:"failed_parts,omitempty"` // a bit set of those that have sent a PartFailure, and have opened no upload since
-	// The start of the last attempt with another number of parts than the one before it, or zero. Older files may be a part of any whole.
+	// The start of the last attempt that had another number of parts than the one before it, or that followed watches without being
+	// one. Zero if there was none. Older files may be a part of any whole.
 	RepartitionTimeUnixNanos int64 `protobuf:"fixed64,600,opt,name=repartition_time_unix_nanos,json=repartitionTimeUnixNanos,proto3" json:"repartition_time_unix_nanos,omitempty"`
+	IsWatch                  bool  `protobuf:"varint,601,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"`
+	ClockOffsetNanos         int64 `protobuf:"fixed64,602,opt,name=clock_offset_nanos,json=clockOffsetNanos,proto3" json:"clock_offset_nanos,omitempty"` // as in the UploadRun of the client whose start this is
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -1252,17 +1263,33 @@ func (x *AttemptRecord) GetRepartitionTimeUnixNanos() int64 {
 	return 0
 }
 
+func (x *AttemptRecord) GetIsWatch() bool {
+	if x != nil {
+		return x.IsWatch
+	}
+	return false
+}
+
+func (x *AttemptRecord) GetClockOffsetNanos() int64 {
+	if x != nil {
+		return x.ClockOffsetNanos
+	}
+	return 0
+}
+
 // UploadRun links an upload to its run.
 type UploadRun struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	RunId           uint64                 `protobuf:"varint,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	AttemptRevision uint64                 `protobuf:"varint,2,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"` // zero if it belongs to no attempt
-	Part            uint32                 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
-	PartCount       uint32                 `protobuf:"varint,4,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	StagingVersion  uint64                 `protobuf:"varint,5,opt,name=staging_version,json=stagingVersion,proto3" json:"staging_version,omitempty"`
-	IsWatch         bool                   `protobuf:"varint,6,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	RunId              uint64                 `protobuf:"varint,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	AttemptRevision    uint64                 `protobuf:"varint,2,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"` // zero if it belongs to no attempt
+	Part               uint32                 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
+	PartCount          uint32                 `protobuf:"varint,4,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	StagingVersion     uint64                 `protobuf:"varint,5,opt,name=staging_version,json=stagingVersion,proto3" json:"staging_version,omitempty"`
+	IsWatch            bool                   `protobuf:"varint,6,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"`
+	StartTimeUnixNanos int64                  `protobuf:"fixed64,600,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // as in its RunRequest
+	ClockOffsetNanos   int64                  `protobuf:"fixed64,601,opt,name=clock_offset_nanos,json=clockOffsetNanos,proto3" json:"clock_offset_nanos,omitempty"`         // its send time less the command's propose time; zero if unknown
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UploadRun) Reset() {
@@ -1335,6 +1362,20 @@ func (x *UploadRun) GetIsWatch() bool {
 		return x.IsWatch
 	}
 	return false
+}
+
+func (x *UploadRun) GetStartTimeUnixNanos() int64 {
+	if x != nil {
+		return x.StartTimeUnixNanos
+	}
+	return 0
+}
+
+func (x *UploadRun) GetClockOffsetNanos() int64 {
+	if x != nil {
+		return x.ClockOffsetNanos
+	}
+	return 0
 }
 
 // OutputRecord is in the entry of an output that is published or being sealed, and in that of a staging directory.
@@ -1973,7 +2014,7 @@ var File_depotfs_v1_outputs_proto protoreflect.FileDescriptor
 const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/outputs.proto\x12\n" +
-	"depotfs.v1\"\xf6\x01\n" +
+	"depotfs.v1\"\xa8\x02\n" +
 	"\n" +
 	"RunRequest\x12\x1d\n" +
 	"\n" +
@@ -1985,7 +2026,8 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12\x19\n" +
 	"\bis_watch\x18\x06 \x01(\bR\aisWatch\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\a \x01(\bR\tisPartial\"\xf2\x02\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\x120\n" +
+	"\x14send_time_unix_nanos\x18\xd8\x04 \x01(\x10R\x11sendTimeUnixNanos\"\xf2\x02\n" +
 	"\tRunStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.depotfs.v1.RunStateR\x05state\x121\n" +
 	"\x15start_time_unix_nanos\x18\x02 \x01(\x10R\x12startTimeUnixNanos\x12#\n" +
@@ -2057,7 +2099,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\tRunRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\ais_open\x18\x02 \x01(\bR\x06isOpen\x125\n" +
-	"\battempts\x18\x03 \x03(\v2\x19.depotfs.v1.AttemptRecordR\battempts\"\x85\x03\n" +
+	"\battempts\x18\x03 \x03(\v2\x19.depotfs.v1.AttemptRecordR\battempts\"\xd0\x03\n" +
 	"\rAttemptRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -2070,7 +2112,9 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\b \x01(\bR\tisPartial\x12\"\n" +
 	"\ffailed_parts\x18\x90\x03 \x01(\fR\vfailedParts\x12>\n" +
-	"\x1brepartition_time_unix_nanos\x18\xd8\x04 \x01(\x10R\x18repartitionTimeUnixNanos\"\xc4\x01\n" +
+	"\x1brepartition_time_unix_nanos\x18\xd8\x04 \x01(\x10R\x18repartitionTimeUnixNanos\x12\x1a\n" +
+	"\bis_watch\x18\xd9\x04 \x01(\bR\aisWatch\x12-\n" +
+	"\x12clock_offset_nanos\x18\xda\x04 \x01(\x10R\x10clockOffsetNanos\"\xa7\x02\n" +
 	"\tUploadRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12)\n" +
 	"\x10attempt_revision\x18\x02 \x01(\x04R\x0fattemptRevision\x12\x12\n" +
@@ -2078,7 +2122,9 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x04 \x01(\rR\tpartCount\x12'\n" +
 	"\x0fstaging_version\x18\x05 \x01(\x04R\x0estagingVersion\x12\x19\n" +
-	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xa0\x06\n" +
+	"\bis_watch\x18\x06 \x01(\bR\aisWatch\x122\n" +
+	"\x15start_time_unix_nanos\x18\xd8\x04 \x01(\x10R\x12startTimeUnixNanos\x12-\n" +
+	"\x12clock_offset_nanos\x18\xd9\x04 \x01(\x10R\x10clockOffsetNanos\"\xa0\x06\n" +
 	"\fOutputRecord\x12!\n" +
 	"\fis_published\x18\x01 \x01(\bR\visPublished\x12-\n" +
 	"\x12published_revision\x18\x02 \x01(\x04R\x11publishedRevision\x12!\n" +

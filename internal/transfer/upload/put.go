@@ -317,6 +317,9 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 		return err
 	}
 	savedShares, err := p.listSavedShares()
+	if p.upload.Run != nil {
+		p.upload.Run.SendTimeUnixNanos = time.Now().UnixNano()
+	}
 	if err != nil {
 		return err
 	} else if err := p.openSession(p.upload); err != nil {

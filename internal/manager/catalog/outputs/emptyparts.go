@@ -77,9 +77,23 @@ func validatePosition(position *pb.SeriesPosition) error {
 	return nil
 }
 
+// hasOlderFiles reports whether an earlier job may have left the sealed part. Without a watch, all files are older than their attempt.
+// They count as such if they may be from a job with watches or another N, and no published version tells what the whole has.
+func (w *OutputWriter) hasOlderFiles(path string, seal *pb.Seal) (bool, error) {
+	if seal.GetHasOlderFiles() || w.upload.Run.GetIsWatch() || seal.GetFirstWriteTimeUnixNanos() >= w.Run.attempt.GetRepartitionTimeUnixNanos() {
+		return seal.GetHasOlderFiles(), nil
+	}
+	published, _, err := w.GetEntry(path)
+	return !published.Output.GetIsPublished(), err
+}
+
 // recordFilledPart takes the seal of a part that is not empty, before whole lists it as sealed.
 func (w *OutputWriter) recordFilledPart(whole *namespace.Entry, path string, seal *pb.Seal) error {
 	part, position := w.upload.Run.GetPart(), seal.GetPosition()
+	hasOlderFiles, err := w.hasOlderFiles(path, seal)
+	if err != nil {
+		return err
+	}
 	w.EditOutputRecord(whole, func(record *pb.OutputRecord) {
 		if len(record.GetFilledParts()) == 0 {
 			record.FilledParts = record.GetSealedParts() // by commands of format 5
@@ -90,10 +104,10 @@ func (w *OutputWriter) recordFilledPart(whole *namespace.Entry, path string, sea
 		}
 		record.FilledParts, record.Declaration = partSet(record.GetFilledParts()).with(part), min(record.GetDeclaration(), seal.GetDeclaration())
 		record.FirstWriteTimeUnixNanos = min(record.GetFirstWriteTimeUnixNanos(), seal.GetFirstWriteTimeUnixNanos())
-		record.HasOlderFiles = record.GetHasOlderFiles() || seal.GetHasOlderFiles()
+		record.HasOlderFiles = record.GetHasOlderFiles() || hasOlderFiles
 	})
 	addPart := func(progress *pb.PartProgress) { progress.Parts = partSet(progress.GetParts()).with(part) }
-	if err := w.editProgress(encodeFlagKey(w.upload, position), addPart); err != nil || position == nil || seal.GetHasOlderFiles() {
+	if err := w.editProgress(encodeFlagKey(w.upload, position), addPart); err != nil || position == nil || hasOlderFiles {
 		return err
 	}
 	staging, _, err := w.GetTombstone(encodeFirstStagingKey(w.upload, path))

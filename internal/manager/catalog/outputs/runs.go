@@ -140,9 +140,9 @@ func (r *Reader) GetRunStatus(upload pending.Upload) (*pb.RunStatus, error) {
 		return (run.isCurrent(other) || !r.PredatesFormat(6)) && other.GetRevision() < upload.Run.GetAttemptRevision()
 	})
 	return &pb.RunStatus{
-		State: r.getRunState(run), StartTimeUnixNanos: run.attempt.GetStartTimeUnixNanos(), HasSucceeded: run.HasSucceeded(),
+		State: r.getRunState(run), StartTimeUnixNanos: convertStart(run.attempt, upload.Run), HasSucceeded: run.HasSucceeded(),
 		UnfinishedPartCount: countUnfinishedParts(run.attempt), AttemptRevision: upload.Run.GetAttemptRevision(),
-		PreviousStartTimeUnixNanos: previous.GetStartTimeUnixNanos(), RepartitionTimeUnixNanos: run.attempt.GetRepartitionTimeUnixNanos(),
+		PreviousStartTimeUnixNanos: convertStart(previous, upload.Run), RepartitionTimeUnixNanos: run.attempt.GetRepartitionTimeUnixNanos(),
 	}, nil
 }
 
@@ -205,6 +205,7 @@ func (t *Transaction) joinRun(upload *pending.Upload, request *pb.RunRequest) er
 		return err
 	}
 	link := &pb.UploadRun{Part: request.GetPart(), PartCount: request.GetPartCount(), IsWatch: request.GetIsWatch()}
+	t.recordClock(link, request)
 	if upload.Run, run.upload.Run = link, link; run.attempt != nil && !run.isCurrent(run.attempt) {
 		link.AttemptRevision, link.StagingVersion = run.attempt.GetRevision(), run.attempt.GetStagingVersion()
 		return nil // it has succeeded, and may still request receipts
@@ -279,14 +280,14 @@ func (t *Transaction) beginAttempt(run UploadRun, request *pb.RunRequest) (_ *pb
 	previous, attempt := run.getLastAttempt(), &pb.AttemptRecord{
 		Id: request.GetAttemptId(), Revision: uint64(t.Revision()), StartTimeUnixNanos: request.GetStartTimeUnixNanos(),
 		PartCount: request.GetPartCount(), StagingVersion: uint64(t.Revision()), IsPartial: request.GetIsPartial(),
+		ClockOffsetNanos: run.upload.Run.GetClockOffsetNanos(),
 	}
 	if repeated := run.findAttemptWithID(attempt.GetId()); run.isCurrent(repeated) {
-		attempt.StartTimeUnixNanos = min(attempt.GetStartTimeUnixNanos(), repeated.GetStartTimeUnixNanos())
+		lowerStart(attempt, repeated.GetStartTimeUnixNanos(), repeated.GetClockOffsetNanos())
 	}
-	if last := run.findAttempt(func(*pb.AttemptRecord) bool { return true }); last != nil && !t.PredatesFormat(6) {
-		if attempt.RepartitionTimeUnixNanos = last.GetRepartitionTimeUnixNanos(); max(1, last.GetPartCount()) != max(1, attempt.GetPartCount()) {
-			attempt.RepartitionTimeUnixNanos = attempt.GetStartTimeUnixNanos()
-		}
+	if !t.PredatesFormat(6) {
+		attempt.IsWatch = request.GetIsWatch()
+		recordRepartition(attempt, run.findAttempt(func(*pb.AttemptRecord) bool { return true }))
 	}
 	run.record.Attempts = append(run.record.Attempts[max(0, len(run.record.GetAttempts())-maxAttempts+1):], attempt)
 	if previous == nil || max(previous.GetPartCount(), attempt.GetPartCount()) > 1 {
@@ -306,7 +307,7 @@ func (t *Transaction) beginAttempt(run UploadRun, request *pb.RunRequest) (_ *pb
 
 // continueAttempt ends any other upload of the same part, so that only shards share a staging directory.
 func (t *Transaction) continueAttempt(run UploadRun, request *pb.RunRequest) (err error) {
-	run.attempt.StartTimeUnixNanos = min(run.attempt.GetStartTimeUnixNanos(), request.GetStartTimeUnixNanos())
+	lowerStart(run.attempt, request.GetStartTimeUnixNanos(), run.upload.Run.GetClockOffsetNanos())
 	if !t.PredatesFormat(6) {
 		run.attempt.RepartitionTimeUnixNanos = min(run.attempt.GetRepartitionTimeUnixNanos(), run.attempt.GetStartTimeUnixNanos())
 	}
