@@ -93,6 +93,8 @@ func (o PolicyOptions) reportTask(task Task) {
 type SetPolicyOptions struct {
 	// Retention, if not nil, is the time from now after which the files move to the trash. Zero means never.
 	Retention *time.Duration
+	// IfUnset applies Retention only to the files that have none, and that no earlier call has made permanent.
+	IfUnset bool
 	// Replicas, if positive, is the new k. Replicas that were added above k stay, and count toward a higher one.
 	Replicas int
 	// DryRun checks and counts the change, and makes none.
@@ -110,6 +112,6 @@ func (c *Client) SetPolicy(ctx context.Context, remotePath string, options SetPo
 	}
 	return c.runPolicyTask(ctx, remotePath, PolicyOptions{NoWait: options.NoWait, OnProgress: options.OnProgress}, &pb.StartTaskRequest{
 		Kind: pb.TaskKind_TASK_KIND_POLICY, DryRun: options.DryRun,
-		Change: &pb.PolicyChange{MinReplicas: uint32(options.Replicas), RetentionNanos: (*int64)(options.Retention)},
+		Change: &pb.PolicyChange{MinReplicas: uint32(options.Replicas), RetentionNanos: (*int64)(options.Retention), KeepsChosenRetention: options.IfUnset},
 	})
 }

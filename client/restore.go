@@ -60,12 +60,15 @@ type treeRemoval struct {
 	parts          []TrashItem // in order of path; none if the latest item of the path itself is all of it
 	interval       *pb.RemovalInterval
 	otherItemCount int64
+	// overwrittenCount is the number of overwritten items below the path.
+	overwrittenCount int64
 }
 
 func (c *Client) findLastRemoval(ctx context.Context, root string, history *trashHistory) (treeRemoval, error) {
 	var items []TrashItem
 	var lastWhole TrashID
 	var lastPart TrashItem
+	var overwrittenCount int64
 	for item, err := range c.listTrash(ctx, root, history) {
 		switch history.lastRemovedRevision = max(history.lastRemovedRevision, item.removedRevision); {
 		case err != nil:
@@ -76,9 +79,11 @@ func (c *Client) findLastRemoval(ctx context.Context, root string, history *tras
 			if items = append(items, item); item.ID > lastPart.ID {
 				lastPart = item
 			}
+		case item.Path != root && exnode.IsWithin(item.Path, root):
+			overwrittenCount++
 		}
 	}
-	whole := treeRemoval{otherItemCount: int64(len(items))}
+	whole := treeRemoval{otherItemCount: int64(len(items)), overwrittenCount: overwrittenCount}
 	if lastPart.ID <= lastWhole {
 		return whole, nil
 	}
@@ -154,7 +159,10 @@ func (r *treeRestorer) restoreLastRemoval(ctx context.Context) error {
 		}
 	}
 	if len(removal.parts) == 0 {
-		err = r.restoreItem(ctx, r.root, 0)
+		if err = r.restoreItem(ctx, r.root, 0); connect.CodeOf(err) == connect.CodeNotFound && removal.overwrittenCount > 0 {
+			err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(`%q was not removed, but the trash has %d overwritten items below it; `+
+				`"depotfs trash ls" lists them, and "depotfs trash restore FILE TO" brings back each`, r.root, removal.overwrittenCount))
+		}
 	} else {
 		err = r.restoreTree(ctx, removal)
 	}

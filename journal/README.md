@@ -46,7 +46,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | Reconcile every extent toward its policy | [reconciler](reconciler.md), [repair of small files](repair-of-small-files.md), [reconcile packages](reconcile-packages.md) |
 | Pace repair by its deadline, hedge slow copies, and let users give way | [repair pacing](repair-pacing.md), [hedged repair](hedged-repair.md), [late repair](late-repair.md) |
 | Repair through all hosts and uplinks | [repair on many hosts](repair-on-many-hosts.md), [repair balance](repair-balance.md) |
-| Run rules, ageing and augments as paced tasks | [standing rules](standing-rules.md), [tasks](tasks.md), [ageing](ageing.md), [pacing background commands](pacing-background-commands.md) |
+| Run rules, ageing and augments as paced tasks | [standing rules](standing-rules.md), [tasks](tasks.md), [task order](task-order.md), [ageing](ageing.md), [pacing background commands](pacing-background-commands.md) |
 
 ## Uploads
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -106,6 +107,7 @@ write every file of a REMOTE; otherwise none changes.`,
 		}
 		return newUsageError(`expected a positive duration, or "never"`)
 	})
+	flags.BoolVar(&options.IfUnset, "if-unset", false, `keep the retention of files that already expire, or that were given "never"`)
 	flags.IntVar(&options.Replicas, "replicas", 0, "the new k: the `count` of sites that must have each extent")
 	flags.BoolVarP(&options.DryRun, "dry-run", "n", false, "check and count the change, and make none")
 	flags.BoolVar(&options.NoWait, "no-wait", false, noWaitUsage)
@@ -121,6 +123,9 @@ write every file of a REMOTE; otherwise none changes.`,
 func (a *app) setPolicy(ctx context.Context, c *client.Client, remotePath string, options client.SetPolicyOptions) error {
 	// As with rm, a symlink that find has listed must not stand for its target.
 	entry, err := statArgument(ctx, c, remotePath)
+	if options.Retention != nil && *options.Retention == 0 { // also if all of the tree has expired
+		defer a.warnOfExpiredFiles(ctx, c, cmp.Or(entry.Path, remotePath))
+	}
 	if err != nil {
 		return err
 	} else if entry.LinkTarget != "" {
@@ -130,9 +135,6 @@ func (a *app) setPolicy(ctx context.Context, c *client.Client, remotePath string
 	options.OnProgress = bar.Update
 	task, err := c.SetPolicy(ctx, remotePath, options)
 	bar.Stop()
-	if err == nil && options.Retention != nil && *options.Retention == 0 {
-		defer a.warnOfExpiredFiles(ctx, c, entry.Path)
-	}
 	if err != nil || options.NoWait {
 		return a.printStartedTask(task.ID, err)
 	}
@@ -140,7 +142,7 @@ func (a *app) setPolicy(ctx context.Context, c *client.Client, remotePath string
 	if options.DryRun {
 		verb = "would change"
 	}
-	if retention := options.Retention; retention != nil && *retention > 0 && task.Files > 0 {
+	if retention := options.Retention; retention != nil && *retention > 0 && task.ChangedFiles > 0 {
 		suffix = fmt.Sprint("; expiry at ", time.Now().Add(*retention).Format(time.DateTime))
 	}
 	report := policySetReport{

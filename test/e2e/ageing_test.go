@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -44,10 +45,10 @@ func TestRunIsFoundAgedAndRestored(t *testing.T) {
 
 	admin.MustRun("policy", "set", "/run", "--retention", "1ms")
 	harness.WaitUntil(t, "the run has expired", func() bool {
-		usage, err := c.Usage(t.Context(), "/run")
-		return err == nil && usage == client.Usage{}
+		_, err := c.Stat(t.Context(), "/run")
+		return errors.Is(err, client.ErrNotFound)
 	})
-	require.Contains(t, admin.MustRun("policy", "set", "/run", "--retention", "never").Stderr, "stay in the trash")
+	require.Contains(t, admin.Run("policy", "set", "/run", "--retention", "never").Stderr, "stay in the trash")
 	admin.MustRun("trash", "restore", "/run")
 	require.Equal(t, archive, admin.MustRun("get", "/run/plt1", "--tar", "-").Stdout)
 	require.NotContains(t, admin.MustRun("ls", "-l", "/run/log").Stdout, "expires")

@@ -232,7 +232,9 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 // executeAndSettle runs a command of encodedSize bytes, and then what must follow every command.
 func (s *Store) executeAndSettle(t *transaction, command *pb.Command, encodedSize int) (*pb.CommandResult, error) {
 	result, err := t.ExecuteWithinBudget(core.CountPricedRows(encodedSize, pacing.IsBulkCommand(command, 0)), func() (result *pb.CommandResult, err error) {
-		if result, err = t.executeCommand(command); err == nil {
+		if result, err = t.executeCommand(command); err == nil && command.GetAbortUploads() != nil && !t.PredatesFormat(6) {
+			err = cmp.Or(t.SettleMarks(), t.PropagateChanges()) // it adds no data, and only lengthens the names of unpublished outputs
+		} else if err == nil {
 			err = cmp.Or(t.SettleMarks(), s.checkCallerQuota(t))
 		}
 		return result, err

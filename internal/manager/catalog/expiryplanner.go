@@ -36,7 +36,7 @@ func (p ExpiryPlanner) PlanCommand(view *View, contents []uint64) (*pb.Command, 
 	isPlanned := map[core.DirectoryID]bool{0: true} // zero stands for a unit that is no directory
 	for _, id := range contents {
 		content, contentErr := view.RequireContent(exnode.ContentID(id))
-		unit, err := view.FindExpiryUnit(access, content)
+		_, unit, err := view.FindExpiryUnit(access, content)
 		if err = cmp.Or(contentErr, err); err == nil && !isPlanned[unit.Directory] {
 			var output *pb.ExpireFilesCommand_Output
 			output, err = p.planOutput(view, unit)
@@ -61,7 +61,7 @@ func (p ExpiryPlanner) planOutput(view *View, output namespace.Entry) (*pb.Expir
 			if err != nil {
 				return nil, err
 			}
-			lastExpiry = max(lastExpiry, cmp.Or(file.ExpiresAt, trees.NeverExpires))
+			lastExpiry = max(lastExpiry, cmp.Or(file.Entry.GetExpiryTime(file.Content), trees.NeverExpires))
 		}
 		p.lastExpiries.Add(version, lastExpiry)
 	}

@@ -77,6 +77,7 @@ var (
 	GetTaskOwner        = tasks.GetTaskOwner
 	HasTaskEnded        = tasks.HasTaskEnded
 	IsRuleTask          = tasks.IsRuleTask
+	HasTaskRoot         = tasks.HasRoot
 )
 
 // Collect returns the first limit elements of a scan, and whether it has more.

@@ -139,3 +139,29 @@ func TestGroupsOfAnEarlierFormatAreCountedWhileFilesChange(t *testing.T) {
 	require.NoError(t, s.restore("/flash/1", ""))
 	s.requireFlashUsage((3*fileCount - 1) * catalogtest.ExtentLength)
 }
+
+func TestGroupQuotaAdmitsAnUploadIntoATreeWithAnotherGroup(t *testing.T) {
+	s := startGroupSession(startSession(t))
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ChangeUserGroup{ChangeUserGroup: &pb.ChangeUserGroupRequest{Group: "castro", Users: []string{"alice"}}}})
+	s.saveOneExtentFiles("/flash/castro/file")
+	s.limitFlash(catalogtest.ExtentLength)
+	request := &pb.OpenUploadRequest{Root: []byte("/flash"), Kind: pb.UploadKind_UPLOAD_KIND_TREE, RemainingBytes: 2 * catalogtest.ExtentLength}
+	_, err := s.OpenUpload(s.ctx, request, 1<<40)
+	requireErrorCode(t, connect.CodeResourceExhausted, err)
+	require.NoError(t, s.setTreeGroup("/flash/castro", "castro"))
+	_, err = s.OpenUpload(s.ctx, request, 1<<40)
+	require.NoError(t, err)
+}
+
+func TestUserOverQuotaCanAbortARun(t *testing.T) {
+	s := startSession(t)
+	s.addGroup("flash", "alice")
+	s.saveEmptyFiles("/earlier/%04d", 5000)
+	s.completeUpload()
+	p := s.startWatch("disk", "attempt", 0, 1)
+	for index := range 60 {
+		p.stage(fmt.Sprint("/run/plt", index), "a=1")
+	}
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_SetQuota{SetQuota: &pb.SetQuotaRequest{Name: "alice", QuotaBytes: 1}}})
+	require.NoError(t, s.abortUploads("/run"))
+}

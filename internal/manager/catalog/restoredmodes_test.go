@@ -79,3 +79,18 @@ func TestRuleKeepsItsPinsAndCatchesUpAfterModesAreConfirmed(t *testing.T) {
 	alice.finishRuleScans()
 	require.Len(t, alice.getContent("/run/plots/second").RulePins, 1)
 }
+
+func TestNoFileExpiresBeforeItsOwnerHasConfirmedARestore(t *testing.T) {
+	s := startSession(t)
+	s.addGroup("flash", "alice")
+	s.saveOneExtentFiles("/file")
+	require.NoError(t, s.setRetention("/file", time.Minute))
+	s.StartEpoch()
+	_, err := s.Store.CompleteActivation(&pb.RepeatRevocationsCommand{AdminName: "admin", AdminSite: "site-01"})
+	require.NoError(t, err)
+	s.expireAfter(time.Hour)
+	require.Empty(t, s.listTrash())
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ConfirmModes{ConfirmModes: &pb.ConfirmModesRequest{Owner: "alice"}}})
+	s.expireAfter(time.Hour)
+	require.Equal(t, []string{"/file"}, s.listTrash())
+}

@@ -136,6 +136,9 @@ func (p *page) addSavedFile(entry catalog.Entry, isReadable, includeExtents bool
 	if err != nil {
 		return nil, err
 	}
+	if saved.ExpiresAt != entry.GetExpiryTime(saved.Content) {
+		saved.ExpiresAt, saved.Policy.Retention = 0, 0
+	}
 	file := p.addContent(saved.Content)
 	if !isReadable {
 		return file, nil

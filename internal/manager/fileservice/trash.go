@@ -37,7 +37,7 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 	scannedCount := 0
 	for item, err := range page.view.ScanTrash(path, cursor) {
 		if err == nil {
-			err = page.addOrOmitTrashItem(response, item, restores)
+			err = page.addOrOmitTrashItem(response, item, restores, !request.GetIncludePurged())
 		}
 		if err != nil {
 			return nil, err
@@ -55,7 +55,8 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 	return response, err
 }
 
-func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem, restores catalog.RestoreRecords) error {
+// addOrOmitTrashItem adds the caller's parts of an omitted item if listsParts, as far as the page has room.
+func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem, restores catalog.RestoreRecords, listsParts bool) error {
 	mayRestore, err := p.view.MayRestore(p.access, item)
 	if mayRestore {
 		return p.addTrashItem(response, item, restores)
@@ -63,7 +64,18 @@ func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.T
 	if omitted := response.GetLastOmittedRemovals(); !item.Overwritten && p.view.MayKnowOfRemoval(p.access, item) {
 		omitted[item.RemovedBy] = max(omitted[item.RemovedBy], uint64(item.Entry.Revision))
 	}
-	return err
+	if err != nil || !listsParts {
+		return err
+	}
+	for part, err := range p.view.ScanOwnParts(p.access, item) {
+		if err == nil {
+			err = p.addTrashItem(response, part, nil)
+		}
+		if err != nil || p.isFull() {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem, restores catalog.RestoreRecords) error {

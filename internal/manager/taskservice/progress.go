@@ -220,7 +220,7 @@ func (c *remainderCount) countDrain(view *catalog.View) error {
 func (c *remainderCount) countFilePage(view *catalog.View) error {
 	defer func(startedAt time.Time) { c.readTime += time.Since(startedAt) }(time.Now())
 	c.view = view
-	if _, err := view.RequireTaskRoot(c.task); connect.CodeOf(err) == connect.CodeNotFound && !catalog.IsRuleTask(c.task) {
+	if _, err := view.RequireTaskRoot(c.task); connect.CodeOf(err) == connect.CodeNotFound && catalog.HasTaskRoot(c.task) {
 		return err
 	}
 	extents := view.NewExtentReader()

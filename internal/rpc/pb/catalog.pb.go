@@ -2648,12 +2648,17 @@ func (x *Ledger) GetTrash() *Demand {
 
 // ReplicaAddition is what one user's augments added to a content's policy.
 type ReplicaAddition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	PinnedSites   []string               `protobuf:"bytes,3,rep,name=pinned_sites,json=pinnedSites,proto3" json:"pinned_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	User           string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Replicas       uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	PinnedSites    []string               `protobuf:"bytes,3,rep,name=pinned_sites,json=pinnedSites,proto3" json:"pinned_sites,omitempty"`
+	UnchargedSites []string               `protobuf:"bytes,4,rep,name=uncharged_sites,json=unchargedSites,proto3" json:"uncharged_sites,omitempty"` // the pins that added no replica
+	// The start revision, count and sites of the user's last augment.
+	RequestRevision uint64   `protobuf:"varint,5,opt,name=request_revision,json=requestRevision,proto3" json:"request_revision,omitempty"`
+	RequestedTarget uint32   `protobuf:"varint,6,opt,name=requested_target,json=requestedTarget,proto3" json:"requested_target,omitempty"`
+	RequestedSites  []string `protobuf:"bytes,7,rep,name=requested_sites,json=requestedSites,proto3" json:"requested_sites,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaAddition) Reset() {
@@ -2703,6 +2708,34 @@ func (x *ReplicaAddition) GetReplicas() uint32 {
 func (x *ReplicaAddition) GetPinnedSites() []string {
 	if x != nil {
 		return x.PinnedSites
+	}
+	return nil
+}
+
+func (x *ReplicaAddition) GetUnchargedSites() []string {
+	if x != nil {
+		return x.UnchargedSites
+	}
+	return nil
+}
+
+func (x *ReplicaAddition) GetRequestRevision() uint64 {
+	if x != nil {
+		return x.RequestRevision
+	}
+	return 0
+}
+
+func (x *ReplicaAddition) GetRequestedTarget() uint32 {
+	if x != nil {
+		return x.RequestedTarget
+	}
+	return 0
+}
+
+func (x *ReplicaAddition) GetRequestedSites() []string {
+	if x != nil {
+		return x.RequestedSites
 	}
 	return nil
 }
@@ -2820,6 +2853,7 @@ type EntryRecord struct {
 	ModePendingFrom           uint64                 `protobuf:"varint,9,opt,name=mode_pending_from,json=modePendingFrom,proto3" json:"mode_pending_from,omitempty"`                                     // the upload that has yet to send that directory's mode; all ones stands for any upload
 	ModeSentBy                uint64                 `protobuf:"varint,10,opt,name=mode_sent_by,json=modeSentBy,proto3" json:"mode_sent_by,omitempty"`                                                   // the upload whose source has the entry's mode; zero once anything else has chosen the mode
 	ModeSource                uint32                 `protobuf:"fixed32,11,opt,name=mode_source,json=modeSource,proto3" json:"mode_source,omitempty"`                                                    // CRC-32 of the source of the last upload that saved the entry
+	RestoreRevision           uint64                 `protobuf:"varint,12,opt,name=restore_revision,json=restoreRevision,proto3" json:"restore_revision,omitempty"`                                      // at which the entry last left the trash, which voids an earlier expiry
 	ArrivalTimeUnixNanos      int64                  `protobuf:"fixed64,20,opt,name=arrival_time_unix_nanos,json=arrivalTimeUnixNanos,proto3" json:"arrival_time_unix_nanos,omitempty"`                  // as in File, without the directories above
 	AccessChangeTimeUnixNanos int64                  `protobuf:"fixed64,21,opt,name=access_change_time_unix_nanos,json=accessChangeTimeUnixNanos,proto3" json:"access_change_time_unix_nanos,omitempty"` // as in File
 	HasProvisionalGroup       bool                   `protobuf:"varint,50,opt,name=has_provisional_group,json=hasProvisionalGroup,proto3" json:"has_provisional_group,omitempty"`                        // the entry has a temporary name, and gets the group of its final name at the rename
@@ -2932,6 +2966,13 @@ func (x *EntryRecord) GetModeSentBy() uint64 {
 func (x *EntryRecord) GetModeSource() uint32 {
 	if x != nil {
 		return x.ModeSource
+	}
+	return 0
+}
+
+func (x *EntryRecord) GetRestoreRevision() uint64 {
+	if x != nil {
+		return x.RestoreRevision
 	}
 	return 0
 }
@@ -3841,6 +3882,7 @@ type ContentRecord struct {
 	RaisingTaskId     uint64            `protobuf:"varint,380,opt,name=raising_task_id,json=raisingTaskId,proto3" json:"raising_task_id,omitempty"`             // the open task that has raised k
 	FormerMinReplicas uint32            `protobuf:"varint,381,opt,name=former_min_replicas,json=formerMinReplicas,proto3" json:"former_min_replicas,omitempty"` // set with raising_task_id
 	Revisions         *RequestRevisions `protobuf:"bytes,14,opt,name=revisions,proto3" json:"revisions,omitempty"`
+	RetentionRootId   uint64            `protobuf:"varint,15,opt,name=retention_root_id,json=retentionRootId,proto3" json:"retention_root_id,omitempty"` // the directory for which the retention was requested
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -4027,6 +4069,13 @@ func (x *ContentRecord) GetRevisions() *RequestRevisions {
 		return x.Revisions
 	}
 	return nil
+}
+
+func (x *ContentRecord) GetRetentionRootId() uint64 {
+	if x != nil {
+		return x.RetentionRootId
+	}
+	return 0
 }
 
 // RequestRevisions is described in replication/revisions.go.
@@ -5383,11 +5432,15 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\v_row_digest\"Z\n" +
 	"\x06Ledger\x12&\n" +
 	"\x04live\x18\x01 \x01(\v2\x12.depotfs.v1.DemandR\x04live\x12(\n" +
-	"\x05trash\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05trash\"d\n" +
+	"\x05trash\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05trash\"\x8c\x02\n" +
 	"\x0fReplicaAddition\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12!\n" +
-	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\x9b\x02\n" +
+	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\x12'\n" +
+	"\x0funcharged_sites\x18\x04 \x03(\tR\x0eunchargedSites\x12)\n" +
+	"\x10request_revision\x18\x05 \x01(\x04R\x0frequestRevision\x12)\n" +
+	"\x10requested_target\x18\x06 \x01(\rR\x0frequestedTarget\x12'\n" +
+	"\x0frequested_sites\x18\a \x03(\tR\x0erequestedSites\"\x9b\x02\n" +
 	"\vDepotRecord\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12&\n" +
 	"\x0fmax_lease_nanos\x18\x02 \x01(\x03R\rmaxLeaseNanos\x12\x1a\n" +
@@ -5397,7 +5450,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	" \x01(\bR\tforgotten\x12'\n" +
 	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\x12\x16\n" +
 	"\x06absent\x18\f \x01(\bR\x06absent\x12#\n" +
-	"\rdrain_reasons\x18\r \x01(\rR\fdrainReasons\"\xfa\x04\n" +
+	"\rdrain_reasons\x18\r \x01(\rR\fdrainReasons\"\xa5\x05\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -5415,7 +5468,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"modeSentBy\x12\x1f\n" +
 	"\vmode_source\x18\v \x01(\aR\n" +
-	"modeSource\x125\n" +
+	"modeSource\x12)\n" +
+	"\x10restore_revision\x18\f \x01(\x04R\x0frestoreRevision\x125\n" +
 	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\x12@\n" +
 	"\x1daccess_change_time_unix_nanos\x18\x15 \x01(\x10R\x19accessChangeTimeUnixNanos\x122\n" +
 	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\x120\n" +
@@ -5521,7 +5575,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12!\n" +
-	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xd0\x06\n" +
+	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xfc\x06\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -5547,7 +5601,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x11former_rule_sites\x18\xad\x02 \x03(\tR\x0fformerRuleSites\x12'\n" +
 	"\x0fraising_task_id\x18\xfc\x02 \x01(\x04R\rraisingTaskId\x12/\n" +
 	"\x13former_min_replicas\x18\xfd\x02 \x01(\rR\x11formerMinReplicas\x12:\n" +
-	"\trevisions\x18\x0e \x01(\v2\x1c.depotfs.v1.RequestRevisionsR\trevisions\"\xb1\x01\n" +
+	"\trevisions\x18\x0e \x01(\v2\x1c.depotfs.v1.RequestRevisionsR\trevisions\x12*\n" +
+	"\x11retention_root_id\x18\x0f \x01(\x04R\x0fretentionRootId\"\xb1\x01\n" +
 	"\x10RequestRevisions\x12\x1a\n" +
 	"\bcreation\x18\x01 \x01(\x04R\bcreation\x12\x12\n" +
 	"\x04save\x18\x02 \x01(\x04R\x04save\x12\x1c\n" +

@@ -1270,10 +1270,11 @@ type PolicyChange struct {
 	Sites     []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`                                 // pinned by an augment, excluded by a trim
 	IfVersion *uint64  `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"` // fail if content or policy changed after this version
 	// With either of these, the change is neither an augment nor a trim.
-	MinReplicas    uint32 `protobuf:"varint,320,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`                // if positive, the new k
-	RetentionNanos *int64 `protobuf:"varint,321,opt,name=retention_nanos,json=retentionNanos,proto3,oneof" json:"retention_nanos,omitempty"` // from when each file is changed; zero means never
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	MinReplicas          uint32 `protobuf:"varint,320,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`                              // if positive, the new k
+	RetentionNanos       *int64 `protobuf:"varint,321,opt,name=retention_nanos,json=retentionNanos,proto3,oneof" json:"retention_nanos,omitempty"`               // from when each file is changed; zero means never
+	KeepsChosenRetention bool   `protobuf:"varint,322,opt,name=keeps_chosen_retention,json=keepsChosenRetention,proto3" json:"keeps_chosen_retention,omitempty"` // retention_nanos skips the files that expire, or whose retention a task has removed
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PolicyChange) Reset() {
@@ -1346,6 +1347,13 @@ func (x *PolicyChange) GetRetentionNanos() int64 {
 		return *x.RetentionNanos
 	}
 	return 0
+}
+
+func (x *PolicyChange) GetKeepsChosenRetention() bool {
+	if x != nil {
+		return x.KeepsChosenRetention
+	}
+	return false
 }
 
 // ChangePolicyRequest is one page of a change, in the log entries of catalog formats 1 to 4.
@@ -1798,7 +1806,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12#\n" +
 	"\rallocation_id\x18\x03 \x01(\fR\fallocationId\"\x18\n" +
-	"\x16ReportReplicasResponse\"\xee\x01\n" +
+	"\x16ReportReplicasResponse\"\xa5\x02\n" +
 	"\fPolicyChange\x12\x12\n" +
 	"\x04trim\x18\x01 \x01(\bR\x04trim\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x14\n" +
@@ -1806,7 +1814,8 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\x04 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\"\n" +
 	"\fmin_replicas\x18\xc0\x02 \x01(\rR\vminReplicas\x12-\n" +
-	"\x0fretention_nanos\x18\xc1\x02 \x01(\x03H\x01R\x0eretentionNanos\x88\x01\x01B\r\n" +
+	"\x0fretention_nanos\x18\xc1\x02 \x01(\x03H\x01R\x0eretentionNanos\x88\x01\x01\x125\n" +
+	"\x16keeps_chosen_retention\x18\xc2\x02 \x01(\bR\x14keepsChosenRetentionB\r\n" +
 	"\v_if_versionB\x12\n" +
 	"\x10_retention_nanos\"\xa1\x02\n" +
 	"\x13ChangePolicyRequest\x12\x1d\n" +

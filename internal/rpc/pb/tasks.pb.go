@@ -161,7 +161,7 @@ type TaskRecord struct {
 	IsOwnerAdmin       bool                   `protobuf:"varint,6,opt,name=is_owner_admin,json=isOwnerAdmin,proto3" json:"is_owner_admin,omitempty"`
 	StartTimeUnixNanos int64                  `protobuf:"fixed64,7,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"`
 	EndTimeUnixNanos   int64                  `protobuf:"fixed64,8,opt,name=end_time_unix_nanos,json=endTimeUnixNanos,proto3" json:"end_time_unix_nanos,omitempty"`
-	StartRevision      uint64                 `protobuf:"varint,23,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"` // later requests take precedence; zero before format 6, and for rules and drains
+	StartRevision      uint64                 `protobuf:"varint,23,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"` // later requests take precedence; zero before format 6, for drains and for standing rules
 	Path               []byte                 `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`                                          // as at the start
 	Change             *PolicyChange          `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"`
 	DryRun             bool                   `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"` // the task ends after the check

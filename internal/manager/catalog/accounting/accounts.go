@@ -20,6 +20,12 @@ type ReplicaAddition struct {
 	User        string
 	Replicas    int
 	PinnedSites []exnode.Site
+	// UnchargedSites are the pins that added no replica.
+	UnchargedSites []exnode.Site
+	// These describe the user's last augment. What it has asked for outlasts the withdrawal of any other.
+	RequestRevision core.Revision
+	RequestedTarget int
+	RequestedSites  []exnode.Site
 }
 
 // What a record costs its owner, roughly in bytes of a manager's disk. These
@@ -114,11 +120,15 @@ type ContentCharge struct {
 
 // Equals lets a change that keeps the charge, such as a repair, skip rewriting every ancestor's summary.
 func (c ContentCharge) Equals(other ContentCharge) bool {
-	isSameAddition := func(a, b ReplicaAddition) bool { return a.User == b.User && a.Replicas == b.Replicas }
 	return c.Owner == other.Owner && c.Size == other.Size && c.ExtentCount == other.ExtentCount && c.Directory == other.Directory &&
 		c.Policy.MinReplicas == other.Policy.MinReplicas && c.Policy.TargetReplicas == other.Policy.TargetReplicas &&
-		slices.Equal(c.Policy.PinnedSites, other.Policy.PinnedSites) && slices.EqualFunc(c.Additions, other.Additions, isSameAddition) &&
+		slices.Equal(c.Policy.PinnedSites, other.Policy.PinnedSites) && c.HasSameAdditions(other) &&
 		c.Policy.RuleReplicas == other.Policy.RuleReplicas && slices.Equal(c.RulePins, other.RulePins)
+}
+
+// HasSameAdditions reports whether the same users pay for the same numbers of added replicas.
+func (c ContentCharge) HasSameAdditions(other ContentCharge) bool {
+	return slices.EqualFunc(c.Additions, other.Additions, func(a, b ReplicaAddition) bool { return a.User == b.User && a.Replicas == b.Replicas })
 }
 
 // Charges collects changes to the accounts and to the ledger. The zero value is empty.

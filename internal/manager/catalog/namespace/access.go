@@ -272,6 +272,17 @@ func (t *Transaction) CheckDestinationGroup(root string, byteCount int64) error 
 	if err != nil || destination.Group == "" || !t.Access.IsMember(destination.Group) {
 		return core.IgnoreRefusal(err)
 	}
+	if destination.Path == root && destination.IsDirectory() && !t.PredatesFormat(6) { // each commit checks the group that its file gets
+		directory, err := t.ReadDirectory(destination.Directory)
+		if err != nil {
+			return err
+		}
+		for share := range directory.Summary.Groups {
+			if share.Group != destination.Group {
+				return nil
+			}
+		}
+	}
 	return t.CheckGroupQuota(destination.Group, nil, byteCount)
 }
 

@@ -29,6 +29,8 @@ type Entry struct {
 	LinkRevision core.Revision
 	// RelativeLinkRevision is as in [pb.File]. It is not stored.
 	RelativeLinkRevision core.Revision
+	// RestoreRevision is the last revision that took the entry out of the trash, by itself or in a tree.
+	RestoreRevision core.Revision
 	// ArrivalTimeUnixNanos and AccessChangeTimeUnixNanos are as in [pb.File].
 	ArrivalTimeUnixNanos, AccessChangeTimeUnixNanos int64
 
@@ -96,6 +98,9 @@ func (e Entry) GetSortName() string {
 // PlaceBelow sets the fields that follow from the entry's being a child of parent.
 func (e Entry) PlaceBelow(parent Entry) Entry {
 	e.Path, e.Parent = core.JoinPath(parent.Path, e.Name), parent.Directory
+	if parent.RestoreRevision > e.LinkRevision {
+		e.RestoreRevision = parent.RestoreRevision
+	}
 	if parent.LinkRevision >= e.LinkRevision {
 		e.LinkRevision, e.RelativeLinkRevision = parent.LinkRevision, max(e.LinkRevision, parent.RelativeLinkRevision)
 	}
@@ -165,6 +170,7 @@ func NewEntry(record *pb.EntryRecord) Entry {
 		HasProvisionalGroup: record.GetHasProvisionalGroup(),
 		Output:              record.GetOutput(),
 		RunUpload:           core.UploadID(record.GetRunUploadId()),
+		RestoreRevision:     core.Revision(record.GetRestoreRevision()),
 	}
 }
 
@@ -193,6 +199,7 @@ func (t *Transaction) EncodeEntry(entry Entry) *pb.EntryRecord {
 		HasProvisionalGroup: entry.HasProvisionalGroup,
 		Output:              entry.Output,
 		RunUploadId:         uint64(entry.RunUpload),
+		RestoreRevision:     uint64(entry.RestoreRevision),
 	}
 	if entry.IsDirectory() || entry.LinkRevision != entry.Revision && !t.PredatesFormat(3) {
 		record.LinkRevision, record.ModePendingFrom = uint64(entry.LinkRevision), uint64(entry.ModePendingFrom)

@@ -58,8 +58,9 @@ func FitAdditions(additions []accounting.ReplicaAddition, policy exnode.Policy) 
 	for _, addition := range additions {
 		addition.Replicas = min(addition.Replicas, surplusCount)
 		addition.PinnedSites = exnode.SubtractSites(addition.PinnedSites, exnode.SubtractSites(addition.PinnedSites, policy.PinnedSites))
+		addition.UnchargedSites, addition.RequestedTarget = intersectSites(addition.UnchargedSites, addition.PinnedSites), min(addition.RequestedTarget, policy.TargetReplicas)
 		surplusCount -= addition.Replicas
-		if addition.Replicas+len(addition.PinnedSites) > 0 {
+		if addition.Replicas+len(addition.PinnedSites) > 0 || addition.RequestedTarget > policy.MinReplicas {
 			kept = append(kept, addition)
 		}
 	}
@@ -86,14 +87,14 @@ func (c PolicyChange) WithdrawAddition(content Content, user string) (exnode.Pol
 	if c.IsInEffect(policy) && own.Replicas+len(own.PinnedSites) == 0 {
 		return policy, nil
 	}
-	unpinned, removedCount := c.Sites, min(len(c.Sites), own.Replicas)
+	unpinned, removedCount := c.Sites, min(len(exnode.SubtractSites(c.Sites, own.UnchargedSites)), own.Replicas)
 	switch {
 	case c.Replicas > 0:
 		removedCount = max(0, policy.TargetReplicas-c.Replicas)
 	case len(c.Sites) == 0:
 		unpinned, removedCount = own.PinnedSites, own.Replicas
 	}
-	if own.Replicas+len(own.PinnedSites) == 0 || removedCount > own.Replicas || len(exnode.SubtractSites(unpinned, own.PinnedSites)) > 0 {
+	if own.Replicas+len(own.PinnedSites)+own.RequestedTarget == 0 || removedCount > own.Replicas || len(exnode.SubtractSites(unpinned, own.PinnedSites)) > 0 {
 		return policy, core.Reject(connect.CodePermissionDenied, "%s may not write %q, and can trim only their own additions: %d replicas and the pinned sites %v",
 			user, content.Path, own.Replicas, own.PinnedSites)
 	}
@@ -119,8 +120,11 @@ func (c PolicyChange) IsWithdrawn(content Content, user string) bool {
 // EncodeAdditions converts additions to messages.
 func EncodeAdditions(additions []accounting.ReplicaAddition) (messages []*pb.ReplicaAddition) {
 	for _, addition := range additions {
-		messages = append(messages,
-			&pb.ReplicaAddition{User: addition.User, Replicas: uint32(addition.Replicas), PinnedSites: pbconv.ConvertStrings[string](addition.PinnedSites)})
+		messages = append(messages, &pb.ReplicaAddition{
+			User: addition.User, Replicas: uint32(addition.Replicas), PinnedSites: pbconv.ConvertStrings[string](addition.PinnedSites),
+			UnchargedSites: pbconv.ConvertStrings[string](addition.UnchargedSites), RequestRevision: uint64(addition.RequestRevision),
+			RequestedTarget: uint32(addition.RequestedTarget), RequestedSites: pbconv.ConvertStrings[string](addition.RequestedSites),
+		})
 	}
 	return messages
 }
@@ -128,7 +132,11 @@ func EncodeAdditions(additions []accounting.ReplicaAddition) (messages []*pb.Rep
 // DecodeAdditions reverses EncodeAdditions.
 func DecodeAdditions(messages []*pb.ReplicaAddition) (additions []accounting.ReplicaAddition) {
 	for _, message := range messages {
-		additions = append(additions, accounting.ReplicaAddition{User: message.GetUser(), Replicas: int(message.GetReplicas()), PinnedSites: pbconv.ConvertStrings[exnode.Site](message.GetPinnedSites())})
+		additions = append(additions, accounting.ReplicaAddition{
+			User: message.GetUser(), Replicas: int(message.GetReplicas()), PinnedSites: pbconv.ConvertStrings[exnode.Site](message.GetPinnedSites()),
+			UnchargedSites: pbconv.ConvertStrings[exnode.Site](message.GetUnchargedSites()), RequestRevision: core.Revision(message.GetRequestRevision()),
+			RequestedTarget: int(message.GetRequestedTarget()), RequestedSites: pbconv.ConvertStrings[exnode.Site](message.GetRequestedSites()),
+		})
 	}
 	return additions
 }
@@ -159,50 +167,58 @@ func (c *Content) SetSharedPolicy(policy exnode.Policy, user string, change Poli
 	sharedPins := intersectSites(changedPins, c.listOthersPins(user))
 	policy.PinnedSites = slices.Concat(policy.PinnedSites, exnode.SubtractSites(sharedPins, policy.PinnedSites))
 	policy.TargetReplicas = max(policy.TargetReplicas, len(policy.PinnedSites))
-	if c.SetPolicy(policy, user); len(sharedPins) == 0 {
-		return
+	former := c.Additions
+	c.SetPolicy(policy, user)
+	c.editAddition(user, func(own *accounting.ReplicaAddition) {
+		if own.PinnedSites = exnode.SubtractSites(own.PinnedSites, sharedPins); change.IsTrim {
+			own.RequestedTarget = 0
+		} else {
+			own.PinnedSites = slices.Concat(own.PinnedSites, sharedPins)
+		}
+	})
+	for _, other := range former { // a withdrawn replica passes to a user who has asked for that many
+		if other.User != user && other.RequestedTarget > policy.TargetReplicas {
+			policy.TargetReplicas = other.RequestedTarget
+			c.SetPolicy(policy, other.User)
+		}
 	}
-	index := slices.IndexFunc(c.Additions, func(addition accounting.ReplicaAddition) bool { return addition.User == user })
+	for _, other := range former {
+		if other.User != user && other.RequestedTarget > 0 {
+			c.editAddition(other.User, func(addition *accounting.ReplicaAddition) { addition.RequestedTarget = other.RequestedTarget })
+		}
+	}
+}
+
+func (c *Content) editAddition(user string, edit func(*accounting.ReplicaAddition)) {
+	additions := slices.Clone(c.Additions)
+	index := slices.IndexFunc(additions, func(addition accounting.ReplicaAddition) bool { return addition.User == user })
 	if index < 0 {
-		index, c.Additions = len(c.Additions), append(c.Additions, accounting.ReplicaAddition{User: user})
+		index, additions = len(additions), append(additions, accounting.ReplicaAddition{User: user})
 	}
-	own := &c.Additions[index]
-	if own.PinnedSites = exnode.SubtractSites(own.PinnedSites, sharedPins); !change.IsTrim {
-		own.PinnedSites = slices.Concat(own.PinnedSites, sharedPins)
-	}
-	c.Additions = FitAdditions(c.Additions, c.Policy)
+	edit(&additions[index])
+	c.Additions = FitAdditions(additions, c.Policy)
 }
 
-// WithdrawAdditionsOverQuota returns replaced without the additions of other users whose
-// quota does not cover them in a successor of the given size. It writes no content.
-func (t *Transaction) WithdrawAdditionsOverQuota(replaced Content, size int64) (Content, error) {
-	for _, addition := range replaced.Additions {
-		if addition.User == t.Caller.GetName() || size <= replaced.Size || t.PredatesFormat(4) {
-			continue
+// RecordAugment follows the augment of user with a start revision. A new pin at one of coveredSites has added no replica.
+func (c *Content) RecordAugment(user string, start core.Revision, change PolicyChange, coveredSites []exnode.Site) {
+	c.Revisions.Augment = max(c.Revisions.Augment, start)
+	c.editAddition(user, func(own *accounting.ReplicaAddition) {
+		own.UnchargedSites = slices.Concat(own.UnchargedSites, intersectSites(change.Sites, coveredSites))
+		if start > own.RequestRevision {
+			own.RequestRevision, own.RequestedTarget, own.RequestedSites = start, change.Replicas, change.Sites
 		}
-		if err := t.PropagateChanges(); err != nil {
-			return replaced, err
-		}
-		growth := accounting.Account{DataBytes: (size - replaced.Size) * int64(addition.Replicas)}
-		if err := t.CheckQuota(addition.User, t.Charges.Accounts[addition.User].Add(growth)); connect.CodeOf(err) != connect.CodeResourceExhausted {
-			if err != nil {
-				return replaced, err
-			}
-			continue
-		}
-		trim := PolicyChange{IsTrim: true}
-		if policy, err := trim.WithdrawAddition(replaced, addition.User); err == nil {
-			replaced.SetSharedPolicy(policy, addition.User, trim)
-		}
-		// The file's owner is charged for the replicas that others' pins still need.
-		replaced.Additions = slices.DeleteFunc(slices.Clone(replaced.Additions), func(other accounting.ReplicaAddition) bool { return other.User == addition.User })
-	}
-	return replaced, nil
+	})
 }
 
-// WithdrawTaskAddition takes back as much of added as user is still credited with. The target stays at k or above.
-func (c *Content) WithdrawTaskAddition(user string, added accounting.ReplicaAddition) {
+// WithdrawTaskAddition takes back as much of added as user is still credited with, and has not asked for again since start.
+// The target stays at k or above.
+func (c *Content) WithdrawTaskAddition(user string, start core.Revision, added accounting.ReplicaAddition) {
 	policy, own := c.Policy, c.GetAddition(user)
+	if own.RequestRevision > start {
+		keptSites := intersectSites(added.PinnedSites, own.RequestedSites)
+		added.PinnedSites = exnode.SubtractSites(added.PinnedSites, keptSites)
+		added.Replicas = max(0, min(added.Replicas-len(exnode.SubtractSites(keptSites, own.UnchargedSites)), policy.TargetReplicas-own.RequestedTarget))
+	}
 	policy.PinnedSites = exnode.SubtractSites(policy.PinnedSites, intersectSites(added.PinnedSites, own.PinnedSites))
 	policy.TargetReplicas = max(policy.TargetReplicas-min(added.Replicas, own.Replicas), policy.MinReplicas, len(policy.PinnedSites))
 	c.SetSharedPolicy(policy, user, PolicyChange{IsTrim: true})

@@ -27,6 +27,8 @@ type Content struct {
 	ExtentCount int64
 	Policy      exnode.Policy // Retention is the period requested at upload
 	ExpiresAt   core.Time     // when the file is removed; zero means never
+	// RetentionRoot is the tree for which the retention was requested, or zero. Its directories expire with their last file.
+	RetentionRoot core.DirectoryID
 	// Version is the revision of the last change to the content, its policy or its replicas.
 	Version exnode.Version
 	// PolicyVersion is the same, not counting changes to replicas.
@@ -65,6 +67,7 @@ func DecodeContent(suffix, value []byte) (Content, error) {
 		ExpiresAt:     core.Time(record.GetExpiryTime()),
 		Version:       exnode.Version(record.GetVersion()),
 		PolicyVersion: exnode.Version(record.GetPolicyVersion()),
+		RetentionRoot: core.DirectoryID(record.GetRetentionRootId()),
 		Revisions:     decodeRequestRevisions(record.GetRevisions()),
 		Upload:        core.UploadID(record.GetUploadId()),
 		Additions:     DecodeAdditions(record.GetAdditions()),
@@ -117,21 +120,22 @@ func (r *Reader) GetContentPath(content Content) (path string, isLive bool, err 
 func (t *Transaction) WriteContent(content *Content) {
 	t.rechargeContent(content, content.GetCharge())
 	record := &pb.ContentRecord{
-		Owner:         content.Owner,
-		Size:          content.Size,
-		ExtentCount:   content.ExtentCount,
-		Policy:        pbconv.EncodePolicy(content.Policy),
-		ExpiryTime:    int64(content.ExpiresAt),
-		Version:       uint64(content.Version),
-		PolicyVersion: uint64(content.PolicyVersion),
-		Revisions:     content.Revisions.encode(),
-		UploadId:      uint64(content.Upload),
-		Additions:     EncodeAdditions(content.Additions),
-		Checksums:     content.Checksums,
-		DirectoryId:   uint64(content.Directory),
-		Name:          []byte(content.Name),
-		TailOffset:    content.TailOrigin.Offset,
-		TailContentId: uint64(content.TailOrigin.Content),
+		Owner:           content.Owner,
+		Size:            content.Size,
+		ExtentCount:     content.ExtentCount,
+		Policy:          pbconv.EncodePolicy(content.Policy),
+		ExpiryTime:      int64(content.ExpiresAt),
+		Version:         uint64(content.Version),
+		PolicyVersion:   uint64(content.PolicyVersion),
+		Revisions:       content.Revisions.encode(),
+		RetentionRootId: uint64(content.RetentionRoot),
+		UploadId:        uint64(content.Upload),
+		Additions:       EncodeAdditions(content.Additions),
+		Checksums:       content.Checksums,
+		DirectoryId:     uint64(content.Directory),
+		Name:            []byte(content.Name),
+		TailOffset:      content.TailOrigin.Offset,
+		TailContentId:   uint64(content.TailOrigin.Content),
 
 		RaisingTaskId: content.Raise.TaskID, FormerMinReplicas: uint32(content.Raise.FormerCount),
 		RulePins: content.RulePins, FormerRuleSites: pbconv.ConvertStrings[string](content.FormerRuleSites),
@@ -204,7 +208,7 @@ func (t *Transaction) SetExpiryTime(content *Content, expiresAt core.Time) {
 		t.DeleteRow(EncodeExpiryKey(*content))
 	}
 	if content.ExpiresAt = expiresAt; expiresAt == 0 {
-		content.Policy.Retention = 0
+		content.Policy.Retention, content.RetentionRoot = 0, 0
 	} else {
 		t.SetRow(EncodeExpiryKey(*content), nil)
 	}

@@ -20,8 +20,9 @@ type PolicyChange struct {
 	Sites    []exnode.Site // pinned by an augment, excluded by a trim
 
 	// These are as in [pb.PolicyChange].
-	MinReplicas    int
-	RetentionNanos *int64
+	MinReplicas          int
+	RetentionNanos       *int64
+	KeepsChosenRetention bool
 }
 
 // DecodePolicyChange converts a message to a change.
@@ -31,6 +32,7 @@ func DecodePolicyChange(message *pb.PolicyChange) PolicyChange {
 	return PolicyChange{
 		IsTrim: message.GetTrim(), Replicas: int(message.GetReplicas()), Sites: slices.Compact(sites),
 		MinReplicas: int(message.GetMinReplicas()), RetentionNanos: cmp.Or(message, &pb.PolicyChange{}).RetentionNanos,
+		KeepsChosenRetention: message.GetKeepsChosenRetention(),
 	}
 }
 

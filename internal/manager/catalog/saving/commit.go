@@ -2,6 +2,7 @@ package saving
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -58,7 +59,7 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 	if err != nil {
 		return err
 	}
-	if commit.GetIsReceipt() {
+	if s.DropVoidExpiry(*existing, &content); commit.GetIsReceipt() {
 		return s.issueReceipt(*existing, content, entry.Attributes.GetSourceFingerprint())
 	}
 	content.Version = s.Revision()
@@ -78,6 +79,7 @@ func (t *Transaction) getReplacedContent(existing *namespace.Entry) (replication
 		return replication.Content{}, nil
 	}
 	content, err := t.RequireContent(existing.Content)
+	t.DropVoidExpiry(*existing, &content)
 	return content.WithoutRulePins(), err
 }
 
@@ -92,7 +94,7 @@ func (t *Transaction) inheritPolicy(content *replication.Content, commit *pb.Fil
 	}
 	replaced, err := t.getReplacedContent(predecessor)
 	if err == nil {
-		replaced, err = t.WithdrawAdditionsOverQuota(replaced, commit.GetSize())
+		replaced, err = t.WithdrawRefusedAdditions(predecessor, replaced, commit.GetSize())
 	}
 	if err == nil && replaced.ID != 0 {
 		t.reportLostExpiry(replaced, content.Policy)
@@ -226,9 +228,45 @@ func (t *Transaction) publishContent(content *replication.Content, commit *pb.Fi
 	if content.Checksums = commit.GetChecksums(); content.Revisions.Creation == 0 && !t.PredatesFormat(6) {
 		content.Revisions.Creation = t.Revision()
 	}
+	if content.Policy.Retention > 0 && !t.PredatesFormat(6) {
+		content.RetentionRoot = cmp.Or(t.findCreatedRoot(entry), unchanged.RetentionRoot)
+		if t.Saving.IsStaged {
+			unchanged, err = t.findUnchangedPredecessor(*content, entry)
+		}
+	}
 	t.setRetention(content, content.Policy.Retention, unchanged)
 	t.LinkContent(content, entry)
-	return nil
+	return err
+}
+
+// findCreatedRoot returns the root directory of the upload that saves entry, or zero unless that upload has created it.
+func (t *Transaction) findCreatedRoot(entry namespace.Entry) core.DirectoryID {
+	for ancestor, upload := entry.Above, t.Saving.Upload; ancestor != nil; ancestor = ancestor.Above {
+		if ancestor.Path == upload.Root && ancestor.LinkRevision >= core.Revision(upload.ID) {
+			return ancestor.Directory
+		}
+	}
+	return 0
+}
+
+// findUnchangedPredecessor returns the content at the final path of a staged file, or the zero value if that has other bytes.
+// Where digests do not tell, because the extents are cut differently or are too many, the modification time does.
+func (t *Transaction) findUnchangedPredecessor(content replication.Content, staged namespace.Entry) (replication.Content, error) {
+	entry, err := t.FindStagedPredecessor(staged.Path, pb.FileType_FILE_TYPE_FILE)
+	if entry == nil || entry.Size != content.Size {
+		return replication.Content{}, err
+	}
+	predecessor, contentErr := t.getReplacedContent(entry)
+	former, hasMore, formerErr := core.Collect(t.ScanExtents(predecessor.ID, 0), core.BatchLimit)
+	extents, _, extentsErr := core.Collect(t.ScanExtents(content.ID, 0), core.BatchLimit)
+	isSame := slices.EqualFunc(former, extents, replication.Extent.HasSameBytes)
+	if isSame && hasMore || !slices.EqualFunc(former, extents, func(a, b replication.Extent) bool { return a.Length == b.Length }) {
+		isSame = entry.Attributes.GetModTimeSeconds() == staged.Attributes.GetModTimeSeconds()
+	}
+	if !isSame {
+		predecessor = replication.Content{}
+	}
+	return predecessor, cmp.Or(err, contentErr, formerErr, extentsErr)
 }
 
 // chooseAttributes returns the attributes of a new content. replaced is nil at an unused path.

@@ -176,7 +176,7 @@ func (t *Transaction) appendExtents(content *replication.Content, source replica
 	return nil
 }
 
-// getContentReplacedBySources applies WithdrawAdditionsOverQuota to the content that a concatenation replaces.
+// getContentReplacedBySources applies WithdrawRefusedAdditions to the content that a concatenation replaces.
 func (t *Transaction) getContentReplacedBySources(existing *namespace.Entry, sources []*pb.ConcatenateRequest_Source) (replication.Content, error) {
 	replaced, err := t.getReplacedContent(existing)
 	if err != nil || len(replaced.Additions) == 0 {
@@ -190,5 +190,5 @@ func (t *Transaction) getContentReplacedBySources(existing *namespace.Entry, sou
 		}
 		size += content.Size
 	}
-	return t.WithdrawAdditionsOverQuota(replaced, size)
+	return t.WithdrawRefusedAdditions(existing, replaced, size)
 }

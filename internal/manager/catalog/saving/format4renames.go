@@ -130,7 +130,7 @@ func (t *Transaction) mayContainOnlyCopy(root namespace.Entry) (bool, error) {
 // An upload's rename takes a whole tree from its paths, and the next version of each entry may arrive by another rename, or
 // by a commit much later. What chmod or chown has set waits for it in an access tombstone, which is keyed by owner and path.
 
-// A tree with more than trees.MaxSuccessionEntries entries, or more that need a tombstone, is succeeded by a private one.
+// A tree with more than namespace.MaxSuccessionEntries entries, or more that need a tombstone, is succeeded by a private one.
 const maxAccessTombstones = 1 << 15
 
 // writeAccessTombstones takes a tree that a rename has taken from root.Path.
@@ -140,7 +140,7 @@ func (t *Transaction) writeAccessTombstones(root namespace.Entry) error {
 	for entry, err := range t.ScanTree(root, namespace.Walk{}) {
 		if err != nil {
 			return err
-		} else if entryCount++; entryCount > trees.MaxSuccessionEntries || len(kept) == maxAccessTombstones {
+		} else if entryCount++; entryCount > namespace.MaxSuccessionEntries || len(kept) == maxAccessTombstones {
 			root.ModeSentBy = 0
 			kept = []namespace.Entry{root.WithMode(root.Attributes.GetMode() &^ 0o077)}
 			break
@@ -198,7 +198,7 @@ func (t *Transaction) settleProvisionalGroups(path string, replaced *namespace.E
 	}
 	entryCount := 0
 	for entry, err := range t.ScanDescendants(root, namespace.Walk{}) {
-		if entryCount++; err != nil || entryCount > trees.MaxSuccessionEntries || t.Budget.ExceedsFraction(2) {
+		if entryCount++; err != nil || entryCount > namespace.MaxSuccessionEntries || t.Budget.ExceedsFraction(2) {
 			return err
 		} else if !entry.HasProvisionalGroup || entry.Owner != t.Caller.GetName() {
 			continue

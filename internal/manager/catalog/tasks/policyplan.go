@@ -72,15 +72,15 @@ func (e PolicyEditor) editFile(file namespace.File, onlineSites, ruleSites []exn
 		policy, err = e.change.AugmentAsReader(file.Content, user, completeSites, onlineSites)
 	}
 	content := file.Content
-	if revisions := &content.Revisions; !e.change.IsTrim {
-		revisions.Augment = max(revisions.Augment, e.order.start)
-	} else if e.mayWrite(file) {
-		revisions.Trim = max(revisions.Trim, e.order.start)
-	}
 	if e.reader.PredatesFormat(4) || e.change.IsTrim && e.mayWrite(file) {
 		content.SetPolicy(policy, e.caller.GetName())
+		content.Revisions.Trim = max(content.Revisions.Trim, e.order.start)
 	} else {
 		content.SetSharedPolicy(policy, e.caller.GetName(), e.change)
+	}
+	if user := e.caller.GetName(); !e.change.IsTrim && e.order.start != 0 {
+		coveredSites := exnode.SubtractSites(slices.Concat(completeSites, file.Policy.PinnedSites), file.GetAddition(user).PinnedSites)
+		content.RecordAugment(user, e.order.start, e.change, coveredSites)
 	}
 	return content, err
 }
@@ -110,8 +110,8 @@ func (r *Reader) admitPolicyCost(user string, space *pb.ClusterSpace, cost polic
 
 // policyEdit is a change as applied to one file.
 type policyEdit struct {
-	before, after replication.Content
-	isChanged     bool
+	before, after         replication.Content
+	isChanged, isInOutput bool
 }
 
 // policyPage is a change as applied to the files that one command can take.
@@ -171,7 +171,8 @@ func (e PolicyEditor) planFile(file namespace.File, onlineSites []exnode.Site) (
 	hasSamePins := len(content.GetAddition(user).PinnedSites) == len(file.GetAddition(user).PinnedSites)
 	isChanged := !replication.IsSamePlacement(content.Policy, file.Policy.WithoutRules()) || !hasSamePins && !e.reader.PredatesFormat(4)
 	isChanged = isChanged || content.Policy.MinReplicas != file.Policy.MinReplicas || content.ExpiresAt != file.ExpiresAt
-	return policyEdit{before: file.Content, after: e.reader.RestoreRulePins(content, file.Content), isChanged: isChanged}, err
+	isChanged = isChanged || e.order.start != 0 && !content.GetCharge().HasSameAdditions(file.GetCharge())
+	return policyEdit{before: file.Content, after: e.reader.RestoreRulePins(content, file.Content), isChanged: isChanged, isInOutput: file.Entry.GetOutputPath() != ""}, err
 }
 
 // sampleSites returns the sites that hold any, and all, of a content's first extents.

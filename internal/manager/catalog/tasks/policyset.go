@@ -56,7 +56,7 @@ func (e PolicyEditor) setFilePolicy(file namespace.File, onlineSites []exnode.Si
 	if nanos := change.RetentionNanos; nanos != nil {
 		content.Revisions.Retention = e.order.start
 		if content.Policy.Retention, content.ExpiresAt = time.Duration(*nanos), 0; *nanos > 0 {
-			content.ExpiresAt = e.reader.ComputeExpiryTime(content.Policy.Retention)
+			content.ExpiresAt, content.RetentionRoot = e.reader.ComputeExpiryTime(content.Policy.Retention), e.order.root
 		}
 	}
 	return content, nil
@@ -81,6 +81,9 @@ func (t *Transaction) unmarkRaise(taskID uint64, id exnode.ContentID) error {
 
 // indexNewExpiry must precede the write of an edited content.
 func (t *Transaction) indexNewExpiry(edit policyEdit) {
+	if edit.isChanged && edit.isInOutput && !t.PredatesFormat(6) { // so that the publication of a staged version compares the two
+		t.GetTreeChange(edit.before.Directory).IsVisible = true
+	}
 	if edit.after.ExpiresAt == edit.before.ExpiresAt {
 		return
 	}

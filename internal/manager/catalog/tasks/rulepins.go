@@ -21,7 +21,8 @@ import (
 // so nobody can trim what another has asked for. Each user pays for one replica at each site to which their rules pin a file.
 
 const (
-	maxRulePinsPerFile = 64
+	// A file takes maxRulePinsPerFile pins. Up to maxReservedRulePins, it also takes each user's first minRulePinsPerUser.
+	maxRulePinsPerFile, maxReservedRulePins, minRulePinsPerUser = 64, 256, 4
 	// maxRuleExtents bounds the extents of one file that a change of its pins reads. The others are queued for reassessment.
 	maxRuleExtents = 16
 	// rowsPerPinChange is an estimate of the rows that such a change reads and writes, apart from extents.
@@ -171,7 +172,7 @@ func (a *ruleApplier) visitEntry(entry namespace.Entry) error {
 	case isSelected && pinIndex >= 0:
 		a.kept = append(a.kept, policyEdit{before: file.Content, after: file.Content})
 		return nil
-	case isSelected && len(file.RulePins) >= maxRulePinsPerFile:
+	case isSelected && len(file.RulePins) >= maxRulePinsPerFile && !a.hasReservedPin(file.RulePins):
 		a.addGap(pb.RuleGap_REASON_LIMIT, entry, fmt.Errorf("%d other rules pin the file, which is the limit", len(file.RulePins)))
 	case isSelected && a.depotCounts[a.rule.site] == 0:
 		a.addGap(pb.RuleGap_REASON_SPACE, entry, fmt.Errorf("site %s %s", a.rule.site, a.Depots().ExplainUnusableSite(a.rule.site)))
@@ -182,6 +183,12 @@ func (a *ruleApplier) visitEntry(entry namespace.Entry) error {
 		return nil
 	}
 	return a.planPinChange(file.Content, pinIndex)
+}
+
+// hasReservedPin reports whether the rule's owner may add to pins beyond maxRulePinsPerFile.
+func (a *ruleApplier) hasReservedPin(pins []*pb.RulePin) bool {
+	own := slices.DeleteFunc(slices.Clone(pins), func(pin *pb.RulePin) bool { return pin.GetUser() != a.rule.GetOwner() })
+	return len(own) < minRulePinsPerUser && len(pins) < maxReservedRulePins && !a.PredatesFormat(6)
 }
 
 // planPinChange removes the pin at pinIndex, or adds one if that is negative.

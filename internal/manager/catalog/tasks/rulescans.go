@@ -110,6 +110,13 @@ func (t *Transaction) startScanTask(r Rule, isRescan bool) (err error) {
 	}
 	if r.GetHasEnded() {
 		task.Kind, task.Change = pb.TaskKind_TASK_KIND_RULE_WITHDRAWAL, &pb.PolicyChange{Trim: true}
+	} else if r.LastContentId != nil && !isRescan && !t.PredatesFormat(6) {
+		root, err := t.RequireEntry(r.path)
+		if err != nil {
+			return err
+		}
+		task.StartRevision, task.WalkRevision = uint64(t.Revision()), uint64(t.Revision())
+		task.DirectoryId, task.ContentId = uint64(root.Directory), uint64(root.Content)
 	}
 	r.ScanTaskId, err = t.startTask(task)
 	return err
@@ -120,6 +127,10 @@ func (t *Transaction) advanceRule(task *pb.TaskRecord) error {
 	index, _ := t.findRule(task.GetRuleId())
 	current := t.Rules[index].clone()
 	scan := current.GetScans()[0]
+	root, rootErr := t.followRuleRoot(&current, task)
+	if core.IgnoreRefusal(rootErr) != nil && connect.CodeOf(rootErr) != connect.CodeNotFound {
+		return rootErr
+	}
 	isWhole := scan.GetFirstRevision() == 0 && exnode.IsWithin(current.path, string(scan.GetPath()))
 	if isWhole && len(scan.GetCursor()) == 0 {
 		current.HasOutdatedGaps = false
@@ -132,6 +143,23 @@ func (t *Transaction) advanceRule(task *pb.TaskRecord) error {
 	}
 	for _, gap := range gaps {
 		scan.Gaps = mergeGap(scan.Gaps, gap, sumCounts)
+	}
+	if len(scan.GetCursor()) == 0 && rootErr == nil && HasRoot(task) {
+		tree, err := t.GetTree(root)
+		if err != nil {
+			return err
+		} else if isMissed := tree.LastMove > core.Revision(task.GetWalkRevision()); isMissed && task.GetWalkCount()+1 == maxTaskWalks {
+			rootErr = newMovedEntriesError(task)
+		} else if isMissed { // the next walk visits what has changed since this one began
+			current.recordGaps(scan.GetGaps())
+			scan.FirstRevision, task.WalkRevision, task.WalkCount = task.GetWalkRevision(), uint64(t.Revision()), task.GetWalkCount()+1
+			t.writeRule(current)
+			t.writeTask(task)
+			return nil
+		}
+	}
+	if rootErr != nil {
+		scan.Cursor = nil
 	}
 	if len(scan.GetCursor()) == 0 {
 		task.State = pb.TaskState_TASK_STATE_RUNNING
@@ -148,6 +176,10 @@ func (t *Transaction) advanceRule(task *pb.TaskRecord) error {
 	if task.GetIsRescan() && len(scan.GetCursor()) == 0 {
 		return t.endTask(task, pb.TaskState_TASK_STATE_DONE)
 	}
+	if rootErr != nil {
+		task.Progress.ErrorCode, task.Progress.ErrorMessage = core.EncodeRejection(rootErr)
+		return t.endTask(task, pb.TaskState_TASK_STATE_FAILED)
+	}
 	// Only a standing rule may pass over what its owner cannot read, or what excludes its site.
 	if len(scan.GetCursor()) == 0 && (current.lacksSpaceOrQuota() || current.LastContentId != nil && len(current.GetGaps()) > 0) {
 		task.Progress.ErrorCode = uint32(connect.CodeUnknown)
@@ -156,6 +188,21 @@ func (t *Transaction) advanceRule(task *pb.TaskRecord) error {
 	}
 	t.writeTask(task)
 	return nil
+}
+
+// followRuleRoot returns the root of a timed augment's task. If that has been moved, it moves the rule and restarts its scan.
+func (t *Transaction) followRuleRoot(current *Rule, task *pb.TaskRecord) (namespace.Entry, error) {
+	if !HasRoot(task) {
+		return namespace.Entry{}, nil
+	}
+	root, err := t.RequireTaskRoot(task)
+	if err == nil && root.Path != current.path {
+		scan := current.GetScans()[0]
+		current.Scope.Path, scan.Path, scan.Cursor, scan.Gaps, scan.FirstRevision = []byte(root.Path), []byte(root.Path), nil, nil, 0
+		task.WalkRevision = uint64(t.Revision())
+		*current, err = compileRule(current.RuleRecord)
+	}
+	return root, err
 }
 
 // advanceScan leaves the scan's cursor empty at its end. It enters only the directories that have pins of the rule, or may get some.
@@ -193,6 +240,14 @@ func (t *Transaction) advanceScan(current Rule, scan *pb.RuleRecord_Scan, task *
 		for _, change := range slices.Concat(applier.pinned, applier.unpinned) {
 			page.edits = append(page.edits, policyEdit{before: change.before, after: change.Content, isChanged: true})
 		}
+		page.edits = slices.DeleteFunc(page.edits, func(edit policyEdit) bool { // a repeated walk counts no file twice
+			if edit.isChanged || !HasRoot(task) {
+				return false
+			}
+			hasRow, rowErr := t.Rows.HasRow(encodeTaskContentKey(task.GetId(), edit.after.ID))
+			err = cmp.Or(err, rowErr)
+			return hasRow
+		})
 		t.recordTaskPage(task, page)
 	}
 	return applier.gaps, err

@@ -22,6 +22,7 @@ type taskOrder struct {
 	start core.Revision
 	// hasRemoval is false if no entry has left a path in the tree since start, so that whatever was moved has come from outside.
 	hasRemoval bool
+	root       core.DirectoryID
 }
 
 // getStartRevision uses the ID, which is never lower, for a task of format 5.
@@ -34,7 +35,7 @@ func (r *Reader) newTaskOrder(task *pb.TaskRecord, root namespace.Entry) (taskOr
 	if r.PredatesFormat(6) {
 		return taskOrder{}, root, nil
 	}
-	order := taskOrder{start: getStartRevision(task)}
+	order := taskOrder{start: getStartRevision(task), root: root.Directory}
 	isConditional := cmp.Or(task.GetChange(), &pb.PolicyChange{}).IfVersion != nil // any move fails such a task
 	if !isConditional && uint64(root.Content) == task.GetContentId() {
 		root.LinkRevision = 0
@@ -84,8 +85,10 @@ func (e PolicyEditor) narrowPolicySet(file namespace.File) (replication.PolicyCh
 	isLaterSave := order.precedes(getSaveRevision(file)) || order.start != 0 && e.reader.IsStagedPath(file.Path)
 	shortensLife := false
 	if nanos := change.RetentionNanos; nanos != nil {
-		shortensLife = e.reader.OutlivesRetention(file.ExpiresAt, time.Duration(*nanos))
-		if order.precedes(revisions.Retention) || shortensLife && isLaterSave {
+		expiresAt := file.Entry.GetExpiryTime(file.Content)
+		shortensLife = e.reader.OutlivesRetention(expiresAt, time.Duration(*nanos))
+		isChosen := expiresAt != 0 || file.ExpiresAt == 0 && revisions.Retention > revisions.GetLastSave()
+		if order.precedes(revisions.Retention) || change.KeepsChosenRetention && isChosen || shortensLife && isLaterSave {
 			change.RetentionNanos, shortensLife = nil, false
 		}
 	}

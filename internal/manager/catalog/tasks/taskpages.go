@@ -62,7 +62,7 @@ func (r *Reader) ScanTaskContents(task *pb.TaskRecord, first exnode.ContentID) c
 			}
 			if !isLive {
 				return replication.Content{ID: id}, err
-			} else if IsRuleTask(task) || editor.change.IsInEffect(content.Policy.WithoutRules()) {
+			} else if !HasRoot(task) || editor.change.IsInEffect(content.Policy.WithoutRules()) || IsRuleTask(task) && editor.change.IsInEffect(content.Policy) {
 				return content, nil
 			}
 			entry, err := access.RequireEntryOf(content)
@@ -83,6 +83,9 @@ func (r *Reader) ScanTaskContents(task *pb.TaskRecord, first exnode.ContentID) c
 		}
 	}
 }
+
+// HasRoot reports whether a task must cover the entry that it was started on. Among those of rules, only a timed augment's does.
+func HasRoot(task *pb.TaskRecord) bool { return !IsRuleTask(task) || task.GetStartRevision() != 0 }
 
 // RequireTaskRoot returns the entry that a task was started on, wherever it is now, or else the one that has replaced a file.
 func (r *Reader) RequireTaskRoot(task *pb.TaskRecord) (namespace.Entry, error) {
@@ -253,18 +256,22 @@ func (t *Transaction) applyTaskPage(task *pb.TaskRecord, onlineSites []string) e
 		case tree.LastMove <= core.Revision(task.GetWalkRevision()):
 			task.State = pb.TaskState_TASK_STATE_RUNNING
 		case task.GetWalkCount() == maxTaskWalks:
-			return core.Reject(connect.CodeAborted, "entries of %q were moved during each of %d walks over it", task.GetPath(), maxTaskWalks)
+			return newMovedEntriesError(task)
 		}
 		task.PreviousWalkRevision = task.GetWalkRevision()
 	}
 	t.writeTask(task)
 	for _, edit := range page.edits {
 		if !edit.isChanged && edit.after.Revisions != edit.before.Revisions { // an earlier task may still reach it
-			edit.before.Revisions = edit.after.Revisions
+			edit.before.Revisions, edit.before.Additions = edit.after.Revisions, edit.after.Additions
 			t.WriteContent(&edit.before)
 		}
 	}
 	return t.WritePolicies(page.listChanged())
+}
+
+func newMovedEntriesError(task *pb.TaskRecord) error {
+	return core.Reject(connect.CodeAborted, "entries of %q were moved during each of %d walks over it", task.GetPath(), maxTaskWalks)
 }
 
 // recordTaskPage adds the files of a page to those that a task follows.
@@ -309,7 +316,7 @@ func (t *Transaction) forgetTaskContents(task *pb.TaskRecord) error {
 					content = earlier
 				}
 				edited := content.WithoutRulePins()
-				edited.WithdrawTaskAddition(task.GetOwner(), added)
+				edited.WithdrawTaskAddition(task.GetOwner(), getStartRevision(task), added)
 				changed[content.ID] = t.RestoreRulePins(edited, content)
 			}
 		}

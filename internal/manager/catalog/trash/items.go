@@ -188,6 +188,25 @@ func (r *Reader) ScanNestedTrash(access *namespace.Access, path string) core.Sca
 	}
 }
 
+// ScanOwnParts iterates over the outermost entries of the caller in another user's item, as items with its ID, if the caller may restore them.
+func (r *Reader) ScanOwnParts(access *namespace.Access, item Item) core.Scan[Item] {
+	return func(yield func(Item, error) bool) {
+		walk := namespace.Walk{Descend: func(entry namespace.Entry) (bool, error) {
+			directory, err := r.GetDirectory(entry.Directory)
+			return err == nil && entry.Owner != access.User && directory.Summary.Users[access.User].Totals.CountEntries() > 0, err
+		}}
+		for entry, err := range r.ScanDescendants(item.Entry, walk) {
+			mayRestore := false
+			if item.Entry = entry; err == nil && entry.Owner == access.User {
+				mayRestore, err = r.MayRestore(access, item)
+			}
+			if (err != nil || mayRestore) && !yield(item, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
 // FindLatestTrashItem returns the caller's latest item for a path, or the one with the given ID unless that is zero.
 func (r *Reader) FindLatestTrashItem(access *namespace.Access, path string, id core.TrashID) (latest Item, err error) {
 	direct := r.scanTrashKeys(rowstore.WithPrefix(encodeTrashPathKey(path, "")).InReverse())
@@ -251,6 +270,12 @@ func (t *Transaction) purgeOwnItem(item Item, response *pb.EmptyTrashResponse) e
 	if err := t.Access.CheckRemoveDescendants(item.Entry); core.IgnoreRefusal(err) != nil || err != nil && !t.PredatesFormat(3) {
 		response.KeptItems++
 		return core.IgnoreRefusal(err)
+	}
+	if item.Entry.IsDirectory() && !t.Access.IsAdmin && !t.PredatesFormat(6) {
+		if directory, err := t.ReadDirectory(item.Entry.Directory); err != nil || directory.Summary.HasOtherOwner(item.Entry.Owner) {
+			response.KeptItems++
+			return err
+		}
 	}
 	totals, err := t.CountTree(item.Entry)
 	response.Entries, response.Bytes = response.GetEntries()+totals.CountEntries(), response.GetBytes()+totals.Bytes

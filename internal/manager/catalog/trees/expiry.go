@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
@@ -14,7 +16,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// A file whose retention has ended moves to the trash, and loses its expiry so that a restore lasts.
+// A file whose retention has ended moves to the trash, and so do the directories of its request that have no file left.
 // A published output moves as a whole, once the retention of its last file has ended.
 
 const (
@@ -22,6 +24,8 @@ const (
 	NeverExpires core.Time = math.MaxInt64
 	// minExpiryDelay bounds how often the expiry of a file that must stay with its output is postponed.
 	minExpiryDelay = time.Minute
+	// maxEmptiedEntries bounds the directories and symlinks that follow the last file of their tree.
+	maxEmptiedEntries = 1024
 )
 
 // ScanExpired iterates over the saved contents whose retention has ended.
@@ -30,17 +34,17 @@ func (r *Reader) ScanExpired() core.Scan[exnode.ContentID] {
 	return rowstore.ScanRange(&r.Rows, keys, func(suffix, _ []byte) (exnode.ContentID, error) { return core.DecodeContentID(suffix[8:]), nil })
 }
 
-// FindExpiryUnit returns the published output that a saved content lies in, or else its file. The result is zero if no path leads to it.
-func (r *Reader) FindExpiryUnit(access *namespace.Access, content replication.Content) (namespace.Entry, error) {
+// FindExpiryUnit returns the file of a saved content, and the published output that it lies in, or else that file. Both are zero if no path leads to it.
+func (r *Reader) FindExpiryUnit(access *namespace.Access, content replication.Content) (file, unit namespace.Entry, _ error) {
 	path, isLive, err := r.GetContentPath(content)
 	if !isLive {
-		return namespace.Entry{}, err
+		return file, unit, err
 	}
-	unit, _, err := access.GetEntry(path)
-	if outputPath := unit.GetOutputPath(); err == nil && outputPath != "" {
-		unit, _, err = access.GetEntry(outputPath)
+	file, _, err = access.GetEntry(path)
+	if unit = file; err == nil && file.GetOutputPath() != "" {
+		unit, _, err = access.GetEntry(file.GetOutputPath())
 	}
-	return unit, err
+	return file, unit, err
 }
 
 // ExpireFiles executes the command that moves files and outputs whose retention has ended to the trash.
@@ -65,12 +69,14 @@ func (t *Transaction) ExpireFiles(command *pb.ExpireFilesCommand) error {
 
 // expireContent leaves a content to a later command if its output has changed since outputs were planned.
 func (t *Transaction) expireContent(content replication.Content, outputs []*pb.ExpireFilesCommand_Output) error {
-	unit, err := t.FindExpiryUnit(t.Access, content)
+	file, unit, err := t.FindExpiryUnit(t.Access, content)
 	if err != nil {
 		return err
+	} else if t.DropVoidExpiry(file, &content); content.ExpiresAt == 0 {
+		return nil
 	}
 	var postponedTo core.Time
-	if t.IsStagedPath(unit.Path) {
+	if t.IsStagedPath(unit.Path) || !t.PredatesFormat(6) && (t.Access.IsUnconfirmed(file.Owner) || t.Access.IsUnconfirmed(unit.Owner)) {
 		postponedTo = NeverExpires
 	} else if unit.IsDirectory() {
 		version, err := t.GetTreeVersion(unit)
@@ -81,18 +87,69 @@ func (t *Transaction) expireContent(content replication.Content, outputs []*pb.E
 			postponedTo = lastExpiry
 		}
 	}
-	if postponedTo == NeverExpires { // the output may still be published, or its other files get a retention
+	if postponedTo == NeverExpires { // it may be published, its other files get a retention, or its owner repeat what a backup lacks
 		postponedTo = t.Time().Add(max(content.Policy.Retention, minExpiryDelay))
 	}
+	expired := content
 	t.SetExpiryTime(&content, postponedTo)
 	if t.WriteContent(&content); postponedTo != 0 || unit.Path == "" {
 		return nil
 	}
-	fileMarks, err := t.EncodeFileMarks(unit)
-	if err := cmp.Or(err, t.AbortUploadsWithMarksIn(unit), t.RecordRemoval(unit, "")); err != nil {
+	t.Expired = append(t.Expired, unit)
+	if err := cmp.Or(t.Access.GroupsErr, t.trashExpiredEntry(unit)); err != nil || expired.RetentionRoot == 0 {
 		return err
 	}
-	t.WriteTombstone(unit, "")
-	t.Expired = append(t.Expired, unit)
-	return t.MoveToTrash(unit, false, fileMarks...)
+	return t.trashEmptiedTree(unit, expired)
+}
+
+func (t *Transaction) trashExpiredEntry(entry namespace.Entry) error {
+	fileMarks, err := t.EncodeFileMarks(entry)
+	if err := cmp.Or(err, t.AbortUploadsWithMarksIn(entry), t.RecordRemoval(entry, "")); err != nil {
+		return err
+	}
+	t.WriteTombstone(entry, "")
+	return t.MoveToTrash(entry, false, fileMarks...)
+}
+
+// trashEmptiedTree follows the expiry of unit, for the retention of content. It removes the outermost tree within the
+// RetentionRoot that has no file left, entry by entry, so that one restore of the tree brings back its files too.
+func (t *Transaction) trashEmptiedTree(unit namespace.Entry, content replication.Content) error {
+	var ancestors []namespace.Entry
+	for ancestor := unit.Above; len(ancestors) == 0 || ancestors[len(ancestors)-1].Directory != content.RetentionRoot; ancestor = ancestor.Above {
+		if ancestor == nil { // unit has been moved elsewhere
+			return nil
+		}
+		ancestors = append(ancestors, *ancestor)
+	}
+	var emptied namespace.Entry
+	for _, ancestor := range ancestors {
+		if err := t.PropagateChanges(); err != nil {
+			return err
+		}
+		tree, err := t.GetTree(ancestor)
+		if err != nil {
+			return err
+		} else if tree.Files > 0 || tree.CountEntries() > maxEmptiedEntries || ancestor.Path == core.RootPath || tree.Directory.Summary.HasOtherOwner(ancestor.Owner) {
+			break
+		} else if err := t.checkFinished(ancestor); connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			break
+		} else if err != nil {
+			return err
+		}
+		emptied = ancestor
+	}
+	if emptied.Path == "" {
+		return nil
+	}
+	entries, _, err := core.Collect(t.ScanTree(emptied, namespace.Walk{}), -1)
+	isLater := func(entry namespace.Entry) bool {
+		return entry.LinkRevision > max(content.Revisions.Retention, emptied.LinkRevision)
+	}
+	if isSetByTask := content.Revisions.Retention > content.Revisions.GetLastSave(); isSetByTask && slices.ContainsFunc(entries, isLater) {
+		return err
+	}
+	for _, entry := range slices.Backward(entries) {
+		err = cmp.Or(err, t.trashExpiredEntry(entry))
+	}
+	return err
 }

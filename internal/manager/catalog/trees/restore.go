@@ -74,6 +74,9 @@ func (t *Transaction) RestoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if err := t.CheckTargetNotReserved(destination, entry.Owner); err != nil {
 		return nil, err
 	}
+	if !t.PredatesFormat(6) {
+		entry.RestoreRevision = t.Revision()
+	}
 	if err := cmp.Or(t.AttachEntry(entry, destination), t.PropagateChanges()); err != nil {
 		return nil, err
 	}
@@ -97,7 +100,7 @@ func (t *Transaction) restoreOpenName(item trash.Item, path string) error {
 }
 
 // fitRestoreToOthersQuotas is called once an entry is back at path. The additions of another user who would exceed
-// their quota are withdrawn. If that user's own entries still exceed it, only an admin may restore them.
+// their quota, or the pool, are withdrawn. If that user's own entries still exceed it, only an admin may restore them.
 func (t *Transaction) fitRestoreToOthersQuotas(path string) error {
 	if t.PredatesFormat(4) {
 		return nil
@@ -111,7 +114,7 @@ func (t *Transaction) fitRestoreToOthersQuotas(path string) error {
 	}
 	for _, user := range slices.Sorted(maps.Keys(t.Charges.Accounts)) {
 		isOverQuota, err := t.isOtherUserOverQuota(user)
-		if isOverQuota {
+		if isOverQuota || err == nil && user != t.Caller.GetName() && !t.PredatesFormat(6) && t.AdmitChange(t.Space, t.Charges.Space.Live) != nil {
 			if err = t.withdrawAdditionsBelow(root, user); err == nil {
 				isOverQuota, err = t.isOtherUserOverQuota(user)
 			}

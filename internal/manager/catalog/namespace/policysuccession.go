@@ -1,12 +1,12 @@
-package trees
+package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/accounting"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
-	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
 	"github.com/suvela/depotfs/internal/manager/catalog/replication"
 )
 
@@ -15,14 +15,27 @@ const MaxSuccessionEntries = 1 << 18
 
 // InheritPolicies gives each file that a move or rename puts into place the policy of the one that it replaces, as
 // a commit would. It lowers no count, and repair adds the missing replicas. It visits at most MaxSuccessionEntries entries.
-func (t *Transaction) InheritPolicies(replaced, successor namespace.Entry) error {
+func (t *Transaction) InheritPolicies(replaced, successor Entry) error {
 	if t.PredatesFormat(4) {
 		return nil
 	}
 	return t.inheritTreePolicies(replaced, successor, new(MaxSuccessionEntries))
 }
 
-func (t *Transaction) inheritTreePolicies(replaced, successor namespace.Entry, budget *int) error {
+// InheritLaterPolicy gives a staged file what a task has added to the policy of its predecessor since it was staged.
+func (t *Transaction) InheritLaterPolicy(replaced, staged Entry) error {
+	if !replaced.IsFile() || !staged.IsFile() || t.PredatesFormat(6) {
+		return nil
+	}
+	former, formerErr := t.RequireContent(replaced.Content)
+	content, err := t.RequireContent(staged.Content)
+	if err := cmp.Or(formerErr, err); err != nil || former.PolicyVersion <= content.PolicyVersion {
+		return err
+	}
+	return t.inheritFilePolicy(replaced, staged)
+}
+
+func (t *Transaction) inheritTreePolicies(replaced, successor Entry, budget *int) error {
 	if replaced.IsFile() && successor.IsFile() && t.Access.MayWrite(successor) {
 		return t.inheritFilePolicy(replaced, successor)
 	}
@@ -44,7 +57,7 @@ func (t *Transaction) inheritTreePolicies(replaced, successor namespace.Entry, b
 	return nil
 }
 
-func (t *Transaction) inheritFilePolicy(replacedEntry, successor namespace.Entry) error {
+func (t *Transaction) inheritFilePolicy(replacedEntry, successor Entry) error {
 	replaced, err := t.RequireContent(replacedEntry.Content)
 	if err != nil {
 		return err
@@ -53,7 +66,7 @@ func (t *Transaction) inheritFilePolicy(replacedEntry, successor namespace.Entry
 	content, replaced := original.WithoutRulePins(), replaced.WithoutRulePins()
 	if err == nil {
 		replaced.Size = 0 // it has left its path, so no refund is still to come
-		replaced, err = t.WithdrawAdditionsOverQuota(replaced, content.Size)
+		replaced, err = t.WithdrawRefusedAdditions(&replacedEntry, replaced, content.Size)
 	}
 	if err != nil {
 		return err
@@ -102,7 +115,7 @@ func (r *Reader) limitExclusions(policy exnode.Policy) (kept []exnode.Site) {
 }
 
 // MayRaisePolicy reports whether a move would replace a file by one with another policy, and so may need depot space.
-func (r *Reader) MayRaisePolicy(access *namespace.Access, sourcePath, destinationPath string) (bool, error) {
+func (r *Reader) MayRaisePolicy(access *Access, sourcePath, destinationPath string) (bool, error) {
 	var policies []exnode.Policy
 	for _, path := range []string{sourcePath, destinationPath} {
 		entry, err := access.RequireEntry(path)
