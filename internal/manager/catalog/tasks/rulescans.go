@@ -2,6 +2,7 @@ package tasks
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/changelog"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -128,9 +130,6 @@ func (t *Transaction) advanceRule(task *pb.TaskRecord) error {
 	current := t.Rules[index].clone()
 	scan := current.GetScans()[0]
 	root, rootErr := t.followRuleRoot(&current, task)
-	if core.IgnoreRefusal(rootErr) != nil && connect.CodeOf(rootErr) != connect.CodeNotFound {
-		return rootErr
-	}
 	isWhole := scan.GetFirstRevision() == 0 && exnode.IsWithin(current.path, string(scan.GetPath()))
 	if isWhole && len(scan.GetCursor()) == 0 {
 		current.HasOutdatedGaps = false
@@ -144,21 +143,13 @@ func (t *Transaction) advanceRule(task *pb.TaskRecord) error {
 	for _, gap := range gaps {
 		scan.Gaps = mergeGap(scan.Gaps, gap, sumCounts)
 	}
-	if len(scan.GetCursor()) == 0 && rootErr == nil && HasRoot(task) {
-		tree, err := t.GetTree(root)
-		if err != nil {
-			return err
-		} else if isMissed := tree.LastMove > core.Revision(task.GetWalkRevision()); isMissed && task.GetWalkCount()+1 == maxTaskWalks {
-			rootErr = newMovedEntriesError(task)
-		} else if isMissed { // the next walk visits what has changed since this one began
-			current.recordGaps(scan.GetGaps())
-			scan.FirstRevision, task.WalkRevision, task.WalkCount = task.GetWalkRevision(), uint64(t.Revision()), task.GetWalkCount()+1
-			t.writeRule(current)
-			t.writeTask(task)
-			return nil
-		}
+	isRepeated := false
+	if rootErr == nil {
+		isRepeated, rootErr = t.repeatWalkAfterMove(current, task, root)
 	}
-	if rootErr != nil {
+	if errors.Is(rootErr, rowstore.ErrStorage) || isRepeated {
+		return rootErr
+	} else if rootErr != nil {
 		scan.Cursor = nil
 	}
 	if len(scan.GetCursor()) == 0 {
@@ -203,6 +194,24 @@ func (t *Transaction) followRuleRoot(current *Rule, task *pb.TaskRecord) (namesp
 		*current, err = compileRule(current.RuleRecord)
 	}
 	return root, err
+}
+
+// repeatWalkAfterMove stores a timed augment's rule and task for another walk, if its last one has ended and a move may have hidden an entry.
+func (t *Transaction) repeatWalkAfterMove(current Rule, task *pb.TaskRecord, root namespace.Entry) (isRepeated bool, _ error) {
+	scan := current.GetScans()[0]
+	if len(scan.GetCursor()) > 0 || !HasRoot(task) {
+		return false, nil
+	}
+	if tree, err := t.GetTree(root); err != nil || tree.LastMove <= core.Revision(task.GetWalkRevision()) {
+		return false, err
+	} else if task.GetWalkCount()+1 == maxTaskWalks {
+		return false, newMovedEntriesError(task)
+	}
+	current.recordGaps(scan.GetGaps())
+	scan.FirstRevision, task.WalkRevision, task.WalkCount = task.GetWalkRevision(), uint64(t.Revision()), task.GetWalkCount()+1
+	t.writeRule(current)
+	t.writeTask(task)
+	return true, nil
 }
 
 // advanceScan leaves the scan's cursor empty at its end. It enters only the directories that have pins of the rule, or may get some.
