@@ -180,9 +180,9 @@ func TestReadersPinYieldsToASuccessorThatItsSiteCannotHold(t *testing.T) {
 	s.saveOneExtentFiles("/file")
 	s.mustSaveFile(catalogtest.NewFile("/larger", 8))
 	s.completeUpload()
-	for user, site := range map[string]string{"bob": "site-05", "carol": "site-04"} {
-		reader := s.switchUser(user)
-		reader.applyTask(reader.startAugment("/file", &pb.PolicyChange{Sites: []string{site}}))
+	for _, pin := range []struct{ user, site string }{{"carol", "site-04"}, {"bob", "site-05"}} {
+		reader := s.switchUser(pin.user)
+		reader.applyTask(reader.startAugment("/file", &pb.PolicyChange{Sites: []string{pin.site}}))
 		reader.completeUpload()
 	}
 	space := s.NewSpace(1 << 30)

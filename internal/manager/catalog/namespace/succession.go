@@ -61,8 +61,14 @@ func (t *Transaction) checkInheritedAddition(entry *Entry, replaced replication.
 	}
 	base := exnode.Policy{MinReplicas: replaced.Policy.MinReplicas, TargetReplicas: replaced.Policy.MinReplicas}
 	added := exnode.Policy{MinReplicas: base.MinReplicas, TargetReplicas: base.TargetReplicas, PinnedSites: addition.PinnedSites}
-	if addition.Replicas > 0 {
+	if addition.Replicas > 0 { // the later additions are checked later
 		added.TargetReplicas = replaced.Policy.TargetReplicas
+		for _, later := range slices.Backward(replaced.Additions) {
+			if later.User == addition.User {
+				break
+			}
+			added.TargetReplicas -= later.Replicas
+		}
 	}
 	addedBytes, upload := max(0, size-replaced.Size), t.Saving.Upload
 	return t.AdmitChange(t.Space, admission.SumDemands(
