@@ -101,3 +101,18 @@ func TestStagedDirectoryOpensOnlyOnceItsStaleEntriesAreGone(t *testing.T) {
 	p.requireSeal(published, "/run/plt", seal)
 	require.True(t, p.isReadableBy("bob", "/run/plt/new"))
 }
+
+func TestPublishedFileIsLimitedByAPredecessorThatArrivedDuringItsUpload(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	s.mustSaveFile(newTextUpdate("/closed", "first"))
+	s.chmodPath("/closed", 0o600, false)
+	p := s.startWatch("disk", "job", 0, 0)
+	seal := p.stage("/run/other", "data=1")
+	seal.EntryCount = 1
+	p.mustSaveFile(newTextUpdate(p.getStagedPath("/run/chk"), "half"))
+	require.NoError(t, s.moveTree("/closed", "/run/chk"))
+	p.mustSaveFile(newTextUpdate(p.getStagedPath("/run/chk"), "second"))
+	p.requireSeal(published, "/run/chk", seal)
+	require.False(t, p.isReadableBy("bob", "/run/chk"))
+}

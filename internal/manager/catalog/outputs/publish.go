@@ -142,6 +142,9 @@ func (t *Transaction) publishOutput(staged namespace.Entry, path string, p propo
 		} else if result.KeptPath, err = t.displaceVersion(*replaced, mustKeep); err != nil {
 			return nil, err
 		}
+		if !t.PredatesFormat(6) {
+			p.stagedSince = 0 // a file gets a new link revision each time that it is sent again
+		}
 		staged = inheritLaterAccess(staged, *replaced, p.stagedSince)
 		staged.ArrivalTimeUnixNanos = max(staged.ArrivalTimeUnixNanos, replaced.ArrivalTimeUnixNanos)
 	}
