@@ -20,6 +20,7 @@ func TestEndOfAWatchHidesNothing(t *testing.T) {
 		"killed watch":           testKilledWatchLeavesItsDirectoryUnfinished,
 		"deleted directory":      testPartlySavedDirectoryStaysUnfinished,
 		"deleted file":           testDeletedUnsavedFileIsWithdrawn,
+		"lone file":              testLoneFileOfAFailedJobIsUnfinished,
 		"incomplete output":      testQuietWatchNamesIncompleteOutputs,
 		"emptied directory":      testEmptiedDirectoryDoesNotReturn,
 		"partial with a pattern": testPutWithPatternClosesItsPartialRun,
@@ -183,4 +184,17 @@ func TestWatchPublishesBeforeItWaitsForQuota(t *testing.T) {
 	cluster.MustRun("user", "quota", "alice", "1GB")
 	run.endWatch(watch)
 	run.runGet("core").RequireExitCode(0)
+}
+
+func testLoneFileOfAFailedJobIsUnfinished(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/lone")
+	run.writeFile("data.h5", "first half")
+	lone := run
+	lone.source, lone.remotePath = run.source+"/data.h5", "/lone/"
+	watch := lone.startWatch()
+	run.waitUntilSaved("data.h5", []byte("first half"))
+	lone.crashJob(watch)
+	run.requireExitCodes(map[string]int{"": 6, "data.h5": 6})
+	lone.endWatch(lone.startWatch())
+	run.requireWhole("", map[string]string{"data.h5": "first half"})
 }

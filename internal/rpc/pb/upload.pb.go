@@ -1316,6 +1316,8 @@ type FileCommit struct {
 	SameContentId uint64 `protobuf:"varint,30,opt,name=same_content_id,json=sameContentId,proto3" json:"same_content_id,omitempty"`
 	// The upload has declared this name. If another has saved or confirmed it since, the directory stays open until this upload completes.
 	IsDeclared bool `protobuf:"varint,40,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
+	// In the upload of one file: its source may be half written, so it is unfinished until an upload of it completes.
+	IsUnfinished bool `protobuf:"varint,41,opt,name=is_unfinished,json=isUnfinished,proto3" json:"is_unfinished,omitempty"`
 	// Of a staged directory: all that is staged in it is still in its source. Otherwise its mode opens only while it is empty.
 	HasNoStaleEntries bool `protobuf:"varint,60,opt,name=has_no_stale_entries,json=hasNoStaleEntries,proto3" json:"has_no_stale_entries,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1460,6 +1462,13 @@ func (x *FileCommit) GetSameContentId() uint64 {
 func (x *FileCommit) GetIsDeclared() bool {
 	if x != nil {
 		return x.IsDeclared
+	}
+	return false
+}
+
+func (x *FileCommit) GetIsUnfinished() bool {
+	if x != nil {
+		return x.IsUnfinished
 	}
 	return false
 }
@@ -2710,7 +2719,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xf3\x05\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\x98\x06\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -2735,7 +2744,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"is_receipt\x18\x0e \x01(\bR\tisReceipt\x12&\n" +
 	"\x0fsame_content_id\x18\x1e \x01(\x04R\rsameContentId\x12\x1f\n" +
 	"\vis_declared\x18( \x01(\bR\n" +
-	"isDeclared\x12/\n" +
+	"isDeclared\x12#\n" +
+	"\ris_unfinished\x18) \x01(\bR\fisUnfinished\x12/\n" +
 	"\x14has_no_stale_entries\x18< \x01(\bR\x11hasNoStaleEntriesB\r\n" +
 	"\v_if_versionB\x17\n" +
 	"\x15_if_only_copy_version\"\xaf\x02\n" +

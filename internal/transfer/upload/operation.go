@@ -205,6 +205,7 @@ func (o *operation) encodeCommit(source *sourceFile) *pb.FileCommit {
 	message := o.options.newCommit(source.attributes, source.size)
 	message.IsSameContent, message.SameContentId = source.sameContent != 0, uint64(source.sameContent)
 	message.IsDeclared = source.declaration != nil && !source.hasContent() && o.options.Watch == nil && !exnode.IsStagedPath(source.path)
+	message.IsUnfinished = o.options.Watch != nil && !o.options.Watch.ByAge && source.path == o.root
 	// The directory may have been moved. A watch declares it again; the commit would create it private and unmarked.
 	if o.options.Watch != nil && source.path != o.root && len(message.GetRequiredDirectory()) == 0 {
 		message.RequiredDirectory = []byte(path.Dir(source.path))

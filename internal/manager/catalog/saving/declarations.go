@@ -177,6 +177,20 @@ func (s *fileSaver) reopenIfConfirmed(path string, commit *pb.FileCommit) error 
 	return s.OpenUndeclared(s.upload, path)
 }
 
+// keepUnfinished follows recordSavedEntry for a new content.
+func (s *fileSaver) keepUnfinished(path string, commit *pb.FileCommit) error {
+	if !commit.GetIsUnfinished() || !s.upload.IsFile() {
+		return nil
+	}
+	parent, err := s.Access.GetParent(namespace.Entry{Path: path})
+	if err != nil || !s.Access.MayWrite(parent) {
+		return err
+	}
+	_, name := core.SplitPath(path)
+	own := pending.MarkID{Upload: s.upload.ID, Directory: parent.Directory}
+	return cmp.Or(s.MarkUnfinished(s.upload, parent), s.AddMissingNames(own, [][]byte{[]byte(pending.GetOpenName(name))}))
+}
+
 // recordPendingFile marks the directory of a file that has been started, and creates it if need be.
 func (s *fileSaver) recordPendingFile(path string) error {
 	if !s.upload.MarksWhenSaving() {

@@ -237,7 +237,8 @@ func (s *fileSaver) updateContent(update *pb.FileUpdate, extents []replication.E
 		if !isNew {
 			s.DeleteRow(replication.EncodePendingKey(s.upload.ID, content.Path))
 		}
-		err = cmp.Or(s.reopenIfConfirmed(content.Path, update.GetCommit()), s.recordSavedEntry(namespace.Entry{Path: content.Path}))
+		err = cmp.Or(s.reopenIfConfirmed(content.Path, update.GetCommit()), s.recordSavedEntry(namespace.Entry{Path: content.Path}),
+			s.keepUnfinished(content.Path, update.GetCommit()))
 	case isNew && (err != nil || len(extents)+len(announced) == 0):
 		s.DiscardContent(content)
 	default:
