@@ -211,3 +211,16 @@ func TestOwnPartOfAnotherUsersTrashItemIsListedAndKept(t *testing.T) {
 	require.EqualValues(t, 1, result.GetEmptyTrash().GetKeptItems())
 	require.NoError(t, bob.restore("/run/analysis", ""))
 }
+
+func TestStagedVersionInheritsALaterChangeOfPolicy(t *testing.T) {
+	s := startSession(t)
+	p := s.startWatch("disk", "attempt", 0, 1)
+	p.publish("/run/chk", "a=1", "b=1")
+	seal := p.stage("/run/chk", "a=2", "b=2")
+	require.NoError(t, s.setPolicy("/run/chk/a", &pb.PolicyChange{MinReplicas: 4}, 1<<20))
+	s.applyTask(s.startAugment("/run/chk/b", &pb.PolicyChange{Sites: []string{"site-05"}}))
+	p.requireSeal(pb.OutputState_OUTPUT_STATE_PUBLISHED, "/run/chk", seal)
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ReassessExtents{ReassessExtents: &pb.ReassessExtentsCommand{}}})
+	require.Equal(t, 4, s.getContent("/run/chk/a").Policy.MinReplicas)
+	s.requirePlacement("/run/chk/b", 4, "site-05")
+}

@@ -186,7 +186,7 @@ func (t *Transaction) CheckDetachable(entry namespace.Entry) error {
 // p.stagedSince, as by a chmod that must not be undone. It continues where an earlier command has returned ErrStepFull.
 func (t *Transaction) compareVersions(staged, replaced namespace.Entry, p proposal) (isSubset bool, _ error) {
 	if !staged.IsDirectory() || !replaced.IsDirectory() {
-		return false, nil
+		return false, t.InheritLaterPolicy(replaced, staged)
 	}
 	stagedTree, stagedErr := t.GetTree(staged)
 	replacedTree, err := t.GetTree(replaced)
@@ -220,7 +220,7 @@ func (t *Transaction) compareVersions(staged, replaced namespace.Entry, p propos
 		if isSubset = isSubset && found; isSubset && err == nil {
 			isSubset, _, err = t.compareEntries(entry, counterpart)
 		}
-		if err != nil {
+		if err := cmp.Or(err, t.InheritLaterPolicy(counterpart, entry)); err != nil {
 			return false, err
 		}
 		if updated := inheritLaterAccess(entry, counterpart, p.stagedSince); updated.GetProtection() != entry.GetProtection() {
