@@ -124,3 +124,25 @@ func TestAugmentAddsOneReplicaToOverwrittenFiles(t *testing.T) {
 	s.applyTask(id)
 	require.Equal(t, map[string]int{"4 []": 600}, s.countPlacements("/run"))
 }
+
+func TestTasksOfFormat5ContinueAfterTheUpgrade(t *testing.T) {
+	fixture := catalogtest.New(t)
+	fixture.Log.CommandFormat = 5
+	s := startSessionOn(t, fixture)
+	s.saveEmptyFiles("/run/%04d", 1500)
+	s.completeUpload()
+	ids := []uint64{s.startAugment("/run", &pb.PolicyChange{}), s.startRetentionTask("/run", time.Hour), s.startTimedAugment("/run")}
+	for _, id := range ids {
+		require.NoError(t, s.advanceTask(id))
+		require.Zero(t, s.getTask(id).GetStartRevision())
+	}
+	fixture.Log.CommandFormat = 6
+	s = s.switchUser("alice")
+	s.mustSaveFile(catalogtest.NewFile("/run/later", 0))
+	for _, id := range ids {
+		s.applyTask(id)
+	}
+	require.Equal(t, map[string]int{"4 [site-05]": 1500, "3 []": 1}, s.countPlacements("/run"))
+	require.NotZero(t, s.getContent("/run/1499").ExpiresAt)
+	require.Zero(t, s.getContent("/run/later").ExpiresAt)
+}
