@@ -63,6 +63,8 @@ type runModel struct {
 	dueInAttempt map[*modelVersion]bool
 	// needsAttempt has those of them that no later attempt completes.
 	needsAttempt map[*modelVersion]bool
+	// hasScanGap means that the watch of a host other than the first was killed or suspended in the current attempt.
+	hasScanGap bool
 
 	staleWatches []*harness.Command // suspended since an earlier job
 	resumptions  sync.WaitGroup
@@ -208,6 +210,7 @@ func (m *runModel) beginAttempt(keepsDisks bool) {
 		}
 	})
 	m.dueInAttempt, m.needsAttempt, m.unsignalled = map[*modelVersion]bool{}, map[*modelVersion]bool{}, map[outputLayout][]hostPart{}
+	m.hasScanGap = false
 	time.Sleep(100 * time.Millisecond) // file times are coarse
 }
 
@@ -240,6 +243,7 @@ func (m *runModel) injectFault() error {
 	case choice == 6:
 		m.logEvent("suspend watch %d for %v", host, 4*pause)
 		process := m.watches[host].Process
+		m.hasScanGap = m.hasScanGap || host > 0
 		require.NoError(m.t, process.Signal(syscall.SIGSTOP))
 		if m.random.IntN(2) == 0 {
 			time.Sleep(4 * pause)
@@ -272,6 +276,7 @@ func (m *runModel) restartWatch(host int, pause time.Duration) {
 	})
 	time.Sleep(pause)
 	m.logEvent("restart watch %d", host)
+	m.hasScanGap = m.hasScanGap || host > 0
 	m.killWatch(m.watches[host])
 	m.watches[host] = m.startWatch(host)
 }
@@ -436,6 +441,7 @@ func (m *runModel) checkDelivery(logs map[string]string) {
 	m.user.MustRun("get", m.remotePath+"/", directory)
 	downloaded := readLocalOutputs(directory)
 	m.withHistory(func() {
+		m.withdrawUnprovenVersions(downloaded)
 		require.NoError(m.t, m.history.checkOutputsAreWhole(downloaded))
 		require.Nil(m.t, m.history.findUndeliveredVersion(downloaded), "it is not published")
 	})
@@ -454,6 +460,20 @@ func (m *runModel) checkDelivery(logs map[string]string) {
 		}
 		return true
 	})
+}
+
+// withdrawUnprovenVersions accepts a directory that only the first host has written as incomplete, if all of it is saved so. A host with
+// a gap in its scans cannot tell that it never had a part. It is called with the history's mutex.
+func (m *runModel) withdrawUnprovenVersions(saved observedOutputs) {
+	for version := range m.dueInAttempt {
+		isSparse := len(version.disks) < len(m.disks) && version.files[version.name] == nil
+		for name, files := range saved {
+			if m.hasScanGap && isSparse && strings.HasPrefix(name, "."+version.name+".~incomplete") && version.isIn(name, files) {
+				version.isDue = false
+				delete(m.dueInAttempt, version)
+			}
+		}
+	}
 }
 
 // checkIncompleteOutputs requires that what an earlier job has left unsignalled on the last job's disks is kept under another name.
