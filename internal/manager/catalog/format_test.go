@@ -2,6 +2,8 @@ package catalog_test
 
 import (
 	"archive/zip"
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -33,4 +35,10 @@ func TestFormat1Opens(t *testing.T) {
 		require.Len(t, listQueuedFrees(t, view), 3)
 		require.Len(t, collectAll(t, view.ScanExpired()), 1)
 	}
+}
+
+// An earlier release checks only the first line before it replaces its own catalog.
+func TestSnapshotVersionRisesWithTheFormat(t *testing.T) {
+	header, _, _ := bytes.Cut(encodeSnapshot(t, catalogtest.New(t).Store), []byte("\n"))
+	require.Equal(t, fmt.Sprint("depotfs catalog snapshot ", catalog.FormatVersion), string(header))
 }

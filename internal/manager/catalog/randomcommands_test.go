@@ -175,7 +175,8 @@ func (g *commandGenerator) fillMessage(message protoreflect.Message, depth int) 
 		isNeeded := slices.Contains([]protoreflect.Name{"path", "source", "destination", "root", "request", "token", "scope", "attributes", "type", "recursive", "mode_changes"}, field.Name())
 		if field.IsMap() || depth > 3 || field.Name() == "request_id" || (g.random.IntN(16) > 0) != isNeeded {
 			continue
-		} else if field.IsList() {
+		}
+		if field.IsList() {
 			list := message.Mutable(field).List()
 			list.Append(g.chooseValue(field, list.NewElement(), depth))
 		} else {

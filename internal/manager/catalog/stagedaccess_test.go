@@ -13,9 +13,9 @@ func (s session) chmodPath(path string, mode uint32, isRecursive bool) {
 	require.NoError(s.t, s.changeAccess(&pb.ChangeAccessRequest{Path: []byte(path), ModeChanges: newModeAssignment(mode), Recursive: isRecursive}))
 }
 
-// isReadableBy reports whether user may read the entry at path, which must exist.
-func (s session) isReadableBy(user, path string) bool {
-	return s.GetView().NewAccess(&pb.Caller{Name: user}).MayRead(s.getEntry(path))
+// isPublic reports whether another user may read the entry at path, which must exist.
+func (s session) isPublic(path string) bool {
+	return s.GetView().NewAccess(&pb.Caller{Name: "bob"}).MayRead(s.getEntry(path))
 }
 
 func TestChmodAndChownReachAFileOutputThatIsSavedAgain(t *testing.T) {
@@ -30,7 +30,7 @@ func TestChmodAndChownReachAFileOutputThatIsSavedAgain(t *testing.T) {
 	p.mustSaveFile(newTextUpdate(staged, "half"))
 
 	require.NoError(t, p.changeAccess(&pb.ChangeAccessRequest{Path: []byte("/run/chk"), Group: new("flash"), ModeChanges: newModeAssignment(0o640)}))
-	require.False(t, p.isReadableBy("bob", staged))
+	require.False(t, p.isPublic(staged))
 	p.mustSaveFile(newTextUpdate(staged, "second"))
 	p.requireSeal(published, "/run/chk", seal)
 	output := p.getEntry("/run/chk")
@@ -53,15 +53,15 @@ func TestChmodReachesAStagedDirectory(t *testing.T) {
 				p := startSession(t).startWatch("disk", "job", 0, 0)
 				p.publish("/run/plt", "data=1")
 				p.stage("/run/plt", "data=2")
-				require.True(t, p.isReadableBy("bob", p.getStagedPath("/run/plt")+"/data"))
+				require.True(t, p.isPublic(p.getStagedPath("/run/plt")+"/data"))
 				chmod(p)
-				require.False(t, p.isReadableBy("bob", p.getStagedPath("/run/plt")+"/data"))
+				require.False(t, p.isPublic(p.getStagedPath("/run/plt")+"/data"))
 				if seal := p.stage("/run/plt", "data=3"); finalPath == "/run/plt" {
 					p.requireSeal(published, finalPath, seal)
 				} else {
 					require.NoError(t, p.abortRun("/run"))
 				}
-				require.False(t, p.isReadableBy("bob", finalPath+"/data"))
+				require.False(t, p.isPublic(finalPath+"/data"))
 			})
 		}
 	}
@@ -78,7 +78,7 @@ func TestChmodOpensOnlyTheStagedEntriesThatAChmodHasClosed(t *testing.T) {
 	p.mustSaveFile(private)
 	p.chmodPath("/run/plt/closed", 0o600, false)
 	p.chmodPath("/run/plt", 0o755, true)
-	require.Equal(t, []bool{true, false}, []bool{p.isReadableBy("bob", staged+"/closed"), p.isReadableBy("bob", staged+"/private")})
+	require.Equal(t, []bool{true, false}, []bool{p.isPublic(staged+"/closed"), p.isPublic(staged+"/private")})
 }
 
 func TestStagedDirectoryOpensOnlyOnceItsStaleEntriesAreGone(t *testing.T) {
@@ -90,7 +90,7 @@ func TestStagedDirectoryOpensOnlyOnceItsStaleEntriesAreGone(t *testing.T) {
 	var seal *pb.Seal
 	for range 2 { // the second commit has the same modification time, as after a chmod of the source
 		seal = p.stage("/run/plt", "new=public")
-		require.False(t, p.isReadableBy("bob", staged+"/old"))
+		require.False(t, p.isPublic(staged+"/old"))
 	}
 	require.True(t, p.getEntry(staged).HasSourceMode(), "a client would not send the mode again")
 
@@ -99,7 +99,7 @@ func TestStagedDirectoryOpensOnlyOnceItsStaleEntriesAreGone(t *testing.T) {
 	update.Commit.HasNoStaleEntries = true
 	p.mustSaveFile(update)
 	p.requireSeal(published, "/run/plt", seal)
-	require.True(t, p.isReadableBy("bob", "/run/plt/new"))
+	require.True(t, p.isPublic("/run/plt/new"))
 }
 
 func TestPublishedFileIsLimitedByAPredecessorThatArrivedDuringItsUpload(t *testing.T) {
@@ -114,5 +114,5 @@ func TestPublishedFileIsLimitedByAPredecessorThatArrivedDuringItsUpload(t *testi
 	require.NoError(t, s.moveTree("/closed", "/run/chk"))
 	p.mustSaveFile(newTextUpdate(p.getStagedPath("/run/chk"), "second"))
 	p.requireSeal(published, "/run/chk", seal)
-	require.False(t, p.isReadableBy("bob", "/run/chk"))
+	require.False(t, p.isPublic("/run/chk"))
 }
