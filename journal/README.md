@@ -32,7 +32,8 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | List an allocation only once | [catalog registration](catalog-registration.md), [orphans](orphans.md) |
 | Keep the cost of a command independent of the catalog and of other uploads | [catalog speed](catalog-speed.md), [catalog at scale](catalog-at-scale.md), [ranks](ranks.md), [churn](churn.md) |
 | Split the catalog into layers, by what each protects | [catalog packages](catalog-packages.md) |
-| Check permissions by one rule, and reserve protected paths | [permissions](permissions.md), [reserved paths](reserved-paths.md) |
+| Check permissions by one rule, and reserve protected paths | [permissions](permissions.md), [reserved paths](reserved-paths.md), [staged access](staged-access.md) |
+| Reject a command that panics or fails an invariant | [failed commands](failed-commands.md) |
 | Record provenance and restores, instead of inferring them | [provenance](provenance.md), [restore records](restore-records.md) |
 
 ## Renewal and repair
