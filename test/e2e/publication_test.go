@@ -217,6 +217,7 @@ func testFewerHostsPublishNoLeftover(t *testing.T, user harness.User) {
 		succeed()
 		first.runGet("plt1").RequireExitCode(3)
 	}
+	require.Len(t, first.listKeptNames(), 2, "each part is set aside once")
 }
 
 func testSuspendedPartIsNotEmpty(t *testing.T, user harness.User) {

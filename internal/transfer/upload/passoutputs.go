@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"path"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -108,6 +111,9 @@ func (p *pass) planOutputs() error {
 		}
 		c.compared = nil
 	}
+	if changed, err = p.dropKeptLeftovers(changed); err != nil {
+		return err
+	}
 	p.selectStaged(changed)
 	if err = p.compareOutputs(p.staged, p.getStagedPath, p.chooseReplicaCheck()); err == nil && p.share.IsDivided() {
 		err = p.excludePublished()
@@ -120,6 +126,34 @@ func (p *pass) planOutputs() error {
 		c.compared = nil
 	}
 	return err
+}
+
+// dropKeptLeftovers returns changed without the leftovers that the close of an earlier run has set aside as they are.
+func (p *pass) dropKeptLeftovers(changed []*candidate) (remaining []*candidate, _ error) {
+	for _, c := range changed {
+		isKept := false
+		for number := 1; !isKept && !c.isComplete && c.isInherited && p.outputs.isLeftover(c.output); number++ {
+			directory, name := path.Split(p.getPublishedPath(c.output))
+			keptPath := directory + "." + name + strings.Replace(fmt.Sprintf(".~incomplete-%d~", number), "-1~", "~", 1)
+			if len(name) > exnode.MaxNameLength/2 { // its kept name may be shortened
+				break
+			} else if err := p.compareOutputs([]*candidate{c}, func(*candidate) string { return keptPath }, rereadReplicas); err != nil {
+				return nil, err
+			} else if c.compared[0].remote.entryCount == 0 {
+				break
+			}
+			isKept = !slices.ContainsFunc(c.compared, func(t task) bool { return t.saved == nil })
+		}
+		if !isKept {
+			remaining = append(remaining, c)
+			continue
+		}
+		p.history.edit(func() { p.history.unsealed[c.name] = c.group.key }) // this part is not empty
+		for _, t := range c.compared {
+			p.recordUnchanged(t)
+		}
+	}
+	return remaining, nil
 }
 
 // excludePublished leaves to the next pass each output that another shard has published between the two comparisons.
