@@ -78,7 +78,7 @@ func TestChmodOpensOnlyTheStagedEntriesThatAChmodHasClosed(t *testing.T) {
 	p.mustSaveFile(private)
 	p.chmodPath("/run/plt/closed", 0o600, false)
 	p.chmodPath("/run/plt", 0o755, true)
-	require.Equal(t, []bool{true, false}, []bool{p.isPublic(staged+"/closed"), p.isPublic(staged+"/private")})
+	require.Equal(t, []bool{true, false}, []bool{p.isPublic(staged + "/closed"), p.isPublic(staged + "/private")})
 }
 
 func TestStagedDirectoryOpensOnlyOnceItsStaleEntriesAreGone(t *testing.T) {
