@@ -30,6 +30,11 @@ The rejected options were judged on paper.
 - After a manager's start, its first change waits for the depots' second heartbeats.
 - Each change of the depots costs every depot one more heartbeat for each manager, and one small synced file.
 
+## Measured
+
+- With five managers, 160 depots at 20 sites and four busy loops on one core of a shared machine, 371 of 371 `chmod` commands in 60 s succeeded. The median took 0.14 s and the slowest 4.6 s. There was no run without the change, and none with more depots.
+- The end-to-end tests that stop depots were run with a limit of 1.5 s, to find those that depend on it. `checksum` and `augment` then exited 7 instead of 5 with every depot down, so storing checksums and adding replicas are not guarded.
+
 ## Limits
 
 - `--force`, `node revoke` and new depots are an admin's declarations, and take effect without a quorum.
