@@ -13,9 +13,10 @@ import (
 func TestExportsKeepOutputsWhole(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, localcluster.Options{Sites: 1, Managers: 1, Replicas: 1}, map[string]func(*testing.T, harness.User){
-		"through a symlink": testExportThroughSymlinkKeepsOutputs,
-		"unfinished export": testImportOfAnUnfinishedExportKeepsTheOutput,
-		"changed symlink":   testImportReplacesAnOutputWhoseSymlinkHasChanged,
+		"through a symlink":  testExportThroughSymlinkKeepsOutputs,
+		"unfinished export":  testImportOfAnUnfinishedExportKeepsTheOutput,
+		"ordinary directory": testImportedOutputReplacesAnOrdinaryDirectory,
+		"changed symlink":    testImportReplacesAnOutputWhoseSymlinkHasChanged,
 	})
 }
 
@@ -55,4 +56,16 @@ func testImportReplacesAnOutputWhoseSymlinkHasChanged(t *testing.T, user harness
 		user.MustRun("import", exportTree(t, user, "/symlink"), "/symlink-archive")
 		require.Equal(t, target, user.MustRun("cat", "/symlink-archive/plt/mesh").Stdout)
 	}
+}
+
+func testImportedOutputReplacesAnOrdinaryDirectory(t *testing.T, user harness.User) {
+	run, archive := newWatchedRun(t, user, "/replacing"), newWatchedRun(t, user, "/replacing-archive")
+	archive.writeVersion("chk", "a b", "first")
+	user.MustRun("put", archive.source+"/", archive.remotePath)
+	second := run.writeVersion("chk", "a", "second")
+	user.MustRun("put", "--atomic", run.source+"/chk/", "/replacing/chk")
+	user.MustRun("import", exportTree(t, user, "/replacing"), archive.remotePath)
+	archive.requireWhole("chk", second)
+	archive.runGet("").RequireExitCode(0)
+	require.Contains(t, user.MustRun("ls", "-r", archive.remotePath).Stdout, ".chk.~")
 }

@@ -31,11 +31,10 @@ func TestEndOfAWatchHidesNothing(t *testing.T) {
 }
 
 // savePartOfDirectory returns once plt1/saved is saved, and the watch has declared plt1/unsaved.
-func savePartOfDirectory(run watchedRun) (closeFile func()) {
+func savePartOfDirectory(run watchedRun) {
 	run.writeAndWait("plt1/saved")
-	closeFile = run.writeUnsavedFile("plt1/unsaved")
+	run.writeUnsavedFile("plt1/unsaved")
 	run.waitForScan()
-	return closeFile
 }
 
 func testKilledWatchLeavesItsDirectoryUnfinished(t *testing.T, user harness.User) {

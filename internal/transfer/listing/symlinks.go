@@ -100,6 +100,13 @@ func ReplaceRoot(remotePath, oldRoot, newRoot string) string {
 	}
 }
 
+func (e *Entry) replaceRoot(oldRoot, newRoot string) {
+	e.Path = ReplaceRoot(e.Path, oldRoot, newRoot)
+	if e.OutputPath != "" && exnode.IsWithin(e.OutputPath, oldRoot) {
+		e.OutputPath = ReplaceRoot(e.OutputPath, oldRoot, newRoot)
+	}
+}
+
 // withReportedRoot makes OnUnfinished get the directories of actualRoot under reportedRoot, and translates StartAfter the other way.
 func (o Options) withReportedRoot(actualRoot, reportedRoot string) Options {
 	if strings.HasPrefix(o.StartAfter, exnode.DirectoryPrefix(reportedRoot)) {
@@ -128,10 +135,7 @@ func (r Reader) listThroughSymlinks(ctx context.Context, root string, options Op
 			isSkipped := isFirst && !includesRoot && entry.Type == exnode.TypeDirectory
 			isFirst = false
 			if err == nil {
-				entry.Path = ReplaceRoot(entry.Path, actualRoot, root)
-			}
-			if entry.OutputPath != "" && exnode.IsWithin(entry.OutputPath, actualRoot) {
-				entry.OutputPath = ReplaceRoot(entry.OutputPath, actualRoot, root)
+				entry.replaceRoot(actualRoot, root)
 			}
 			if !isSkipped && !yield(entry, err) {
 				break

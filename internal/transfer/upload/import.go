@@ -242,11 +242,11 @@ func computeContentKey(extents iter.Seq2[exnode.Extent, error]) (string, error) 
 }
 
 // planOutputs follows the comparison with the final paths, and returns the entries of each output that it has given staged paths.
-// An import publishes an exported output that has an unused path, replaces a published output as a whole, and merges into any other.
+// An import replaces a published output as a whole. An exported output replaces whatever has its path, except an ordinary destination itself.
 func (u *treeImport) planOutputs() (outputs [][]*importedEntry, _ error) {
 	for rest := u.entries; len(rest) > 0 && u.portable.IsTree; {
 		root, outputPath, count := rest[0], rest[0].path, 1
-		isOutput := root.remote.outputPath == outputPath || root.isOutput && root.remote.entryCount == 0
+		isOutput := root.remote.outputPath == outputPath || root.isOutput && (root.remote.entryCount == 0 || outputPath != u.root)
 		for isOutput && count < len(rest) && exnode.IsWithin(rest[count].path, outputPath) {
 			count++
 		}
