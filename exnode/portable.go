@@ -56,6 +56,7 @@ type entryRecord struct {
 	MinReplicas    int               `json:"min_replicas,omitempty"`
 	Unfinished     []UnfinishedMark  `json:"unfinished,omitempty"` // only the direct marks
 	IsOutput       bool              `json:"output,omitempty"`
+	OutputVersion  Version           `json:"output_version,omitempty"`
 }
 
 type extentRecord struct {
@@ -77,17 +78,21 @@ type endRecord struct {
 }
 
 func encodeEntry(file File) *entryRecord {
+	var outputVersion Version
+	if file.OutputPath == file.Path && file.Type == TypeDirectory {
+		outputVersion = file.Version
+	}
 	return &entryRecord{
 		Path: byteString(file.Path), Type: file.Type, Mode: file.Mode.Perm(),
 		ModTimeSeconds: file.ModTime.Unix(), ModTimeNanos: int64(file.ModTime.Nanosecond()),
 		LinkTarget: byteString(file.LinkTarget), Metadata: file.Metadata,
 		Size: file.Size, MD5: file.Checksums.MD5, ExtentCount: file.ExtentCount, MinReplicas: file.Policy.MinReplicas, Unfinished: file.Tree.GetDirectMarks(),
-		IsOutput: file.OutputPath == file.Path,
+		IsOutput: file.OutputPath == file.Path, OutputVersion: outputVersion,
 	}
 }
 
 func (r *entryRecord) decode() File {
-	var tree Tree
+	tree := Tree{Version: r.OutputVersion}
 	for _, mark := range r.Unfinished {
 		mark.IsDirect = true
 		if r.Type != TypeSymlink {
@@ -99,7 +104,7 @@ func (r *entryRecord) decode() File {
 		outputPath = string(r.Path)
 	}
 	return File{
-		Path: string(r.Path), OutputPath: outputPath,
+		Path: string(r.Path), OutputPath: outputPath, Version: r.OutputVersion,
 		Attributes: Attributes{
 			Type: r.Type, Mode: r.Mode.Perm(), ModTime: time.Unix(r.ModTimeSeconds, r.ModTimeNanos),
 			LinkTarget: string(r.LinkTarget), Metadata: r.Metadata,

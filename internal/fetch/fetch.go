@@ -113,6 +113,8 @@ type Range struct {
 	// IsUnlisted means that an upload is still storing the replicas, and may replace them. Their
 	// failure is then no wait to report, and says nothing about the depots.
 	IsUnlisted bool
+	// DueAt, if set, is when the operation learned that it needs the range. A depot that has timed out only before that is tried again.
+	DueAt time.Time
 	// OnQueued, if set, is called periodically while a request for the range waits in a depot's queue. It must not block.
 	OnQueued func()
 	// OnProgress, if set, receives the number of new bytes in each block. It must not block.

@@ -89,7 +89,7 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 // isUnrecoverable reports whether no listed replica is worth trying or waiting for.
 func (j *job) isUnrecoverable(task *task, now time.Time) bool {
 	isWorthWaitingFor := func(request *sourceRequest) bool {
-		if request.source.kind != kindReplica || request.hasFailedPermanently() || j.hasTimedOutSince(request.source.Depot, time.Time{}, now) {
+		if request.source.kind != kindReplica || request.hasFailedPermanently() || j.hasTimedOutSince(request.source.Depot, task.DueAt, now) {
 			return false
 		}
 		return !j.operation.hasTimedOut.Load() || request.err == nil && now.Sub(request.attempt.lastBlockAt) < maxSilenceAfterTimeout

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -61,7 +62,7 @@ func (t *task) listEligibleReplicas(readerSite exnode.Site) []exnode.Replica {
 // listUntriedReplicas omits those that are being read, have failed, or have timed out during the operation.
 func (j *job) listUntriedReplicas(t *task, now time.Time) (sources []source) {
 	for _, replica := range t.listEligibleReplicas(j.config.Site) {
-		if candidate := (source{replica, kindReplica}); t.findRequest(candidate) == nil && !j.hasTimedOutSince(replica.Depot, j.operation.startedAt, now) {
+		if candidate := (source{replica, kindReplica}); t.findRequest(candidate) == nil && !j.hasTimedOutSince(replica.Depot, cmp.Or(t.DueAt, j.operation.startedAt), now) {
 			sources = append(sources, candidate)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/manager/catalog/changelog"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/pacing"
@@ -154,7 +153,7 @@ func (s *Store) reloadState() error {
 		return cmp.Or(residentErr, loadErr)
 	}
 	s.verification = &verification{residentErr: residentErr, done: make(chan struct{})}
-	s.state, s.changeLog = loader.withRows(nil), changelog.Log{Horizon: loader.Revision(), HorizonTime: clock.Wall().UnixNano()}
+	s.state, s.changeLog = loader.withRows(nil), changelog.NewLog(loader.Revision())
 	if err := s.loadReadLeases(loader); err != nil {
 		return err
 	}

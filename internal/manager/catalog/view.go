@@ -1,12 +1,10 @@
 package catalog
 
 import (
-	"slices"
 	"sort"
 	"sync/atomic"
 	"time"
 
-	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/manager/catalog/changelog"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/consensus"
@@ -45,11 +43,9 @@ func (v *View) ListChanges(after core.Revision) ([]changelog.Change, bool) {
 
 // FindPastRevision returns a revision that has the changes that are older than age. Unless isExact, it may have later ones too.
 func (v *View) FindPastRevision(age time.Duration) (_ core.Revision, isExact bool) {
-	log, pastTime := v.changeLog, clock.Wall().Add(-age).UnixNano()
-	index := slices.IndexFunc(log.Changes, func(change changelog.Change) bool { return change.ProposeTime > pastTime })
-	isExact = log.HorizonTime <= pastTime || len(log.Changes) > 0 && index != 0
+	index, isExact := v.changeLog.FindFirstChange(age)
 	if index < 0 {
 		return v.Revision(), isExact
 	}
-	return log.Changes[index].Revision - 1, isExact
+	return v.changeLog.Changes[index].Revision - 1, isExact
 }

@@ -53,14 +53,15 @@ const maxTracedMoves = 16
 type pastNames struct {
 	present nameFilter
 	changes []catalog.Change
-	// indexes has, by path, the indexes of the changes that replace a tree or change its access.
+	// indexes has, by path, the indexes of the changes that replace a tree or may change the caller's access to it.
 	indexes map[string][]int
 }
 
 func newPastNames(access *catalog.Access, root string, changes []catalog.Change) pastNames {
 	names := pastNames{present: newNameFilter(access, root), changes: changes, indexes: map[string][]int{}}
 	for index, change := range changes {
-		if affectsTree(change, root) && change.AffectsEntries() && change.AffectsDescendants() {
+		keepsAccess := change.Kind == catalog.TreeExposed && (access.IsAdmin || change.Exposure != nil && !slices.Contains(change.Exposure.Users, access.User))
+		if affectsTree(change, root) && change.AffectsEntries() && change.AffectsDescendants() && !keepsAccess {
 			names.indexes[change.Path] = append(names.indexes[change.Path], index)
 		}
 	}

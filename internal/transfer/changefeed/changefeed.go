@@ -56,6 +56,8 @@ type Consumer interface {
 	// RetireCopy must free path for the successor of the directory that left it at version. No delivery is running below path.
 	// If it fails, nothing is offered at or below path until a later call succeeds.
 	RetireCopy(path string, version exnode.Version) error
+	// WasDeleted reports whether the user has deleted the copy of a unit in directory. version is as for RetireCopy, which is about to follow.
+	WasDeleted(unit, directory string, version exnode.Version) bool
 	// ListSubdirectories reports whether path has a copy, and returns the paths of the directories in that.
 	ListSubdirectories(path string) (paths []string, hasCopy bool)
 	// DiscardUnit says that no delivery of path is due: it no longer exists, or has nothing new.
@@ -99,7 +101,7 @@ type Feed struct {
 	mutex           sync.Mutex
 	records         *recordTree
 	lacksRecords    bool           // see Position
-	resolvedRoot    string         // root, with its symlinks followed when it was first seen
+	resolvedRoot    string         // root, with its symlinks followed
 	awaitsRoot      bool           // nothing has been seen at resolvedRoot yet
 	moves           []FollowedMove // of the present poll
 	revision        exnode.Version

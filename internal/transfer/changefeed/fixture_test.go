@@ -118,17 +118,18 @@ func (f *fixture) FindUnit(entryPath string, isDirectory bool) string {
 	return entryPath
 }
 
-func (f *fixture) IsSelected(entryPath string, _ bool) bool  { return f.IsRequired(entryPath, false) }
-func (*fixture) FollowsAttributes() bool                     { return false }
-func (*fixture) GetPatterns() listing.Options                { return listing.Options{} }
-func (*fixture) SetWriterSites([]exnode.Site)                {}
-func (*fixture) AddDirectory(context.Context, listing.Entry) {}
-func (*fixture) Prefetch(context.Context, Offer)             {}
-func (*fixture) WaitForDeliveries()                          {}
-func (*fixture) ReportRestore()                              {}
-func (*fixture) DiscardUnit(string)                          {}
-func (f *fixture) ReportLoss(lostPath string, _ bool)        { f.losses = append(f.losses, lostPath) }
-func (f *fixture) ReportUnreadable(err error)                { f.unreadable = append(f.unreadable, err) }
+func (f *fixture) IsSelected(entryPath string, _ bool) bool    { return f.IsRequired(entryPath, false) }
+func (*fixture) FollowsAttributes() bool                       { return false }
+func (*fixture) GetPatterns() listing.Options                  { return listing.Options{} }
+func (*fixture) SetWriterSites([]exnode.Site)                  {}
+func (*fixture) AddDirectory(context.Context, listing.Entry)   {}
+func (*fixture) Prefetch(context.Context, Offer)               {}
+func (*fixture) WasDeleted(_, _ string, _ exnode.Version) bool { return false }
+func (*fixture) WaitForDeliveries()                            {}
+func (*fixture) ReportRestore()                                {}
+func (*fixture) DiscardUnit(string)                            {}
+func (f *fixture) ReportLoss(lostPath string, _ bool)          { f.losses = append(f.losses, lostPath) }
+func (f *fixture) ReportUnreadable(err error)                  { f.unreadable = append(f.unreadable, err) }
 
 func (f *fixture) StartDelivery(_ context.Context, delivery Delivery) {
 	err := f.beforeDelivery(delivery)

@@ -33,6 +33,26 @@ func (f *Feed) resolveRootAgain(ctx context.Context, response *pb.PollChangesRes
 	return response, nil
 }
 
+// FollowRootLink takes a new target of a symlink in the root's path for a successor of the root, once the former one has been delivered.
+// It returns that target, or "". It belongs to the goroutine of Poll, and must follow a call of that.
+func (f *Feed) FollowRootLink(ctx context.Context) (target string) {
+	if f.resolvedRoot == f.root || !f.IsCurrent() {
+		return ""
+	}
+	target, exists, err := f.reader.ResolveEntry(ctx, f.root, true)
+	if err != nil || !exists || target == f.resolvedRoot {
+		return ""
+	}
+	for _, blocked := range f.discardItems(f.root, true) {
+		f.consumer.ReportLoss(string(blocked.Path), false)
+	}
+	f.withLock(func() {
+		f.resolvedRoot, f.vacancies[f.root] = target, f.revision
+		f.queueScan(f.root, 0)
+	})
+	return target
+}
+
 // StatPaths is [listing.Reader.StatPaths] for paths at or below the root. It belongs to the goroutine of Poll.
 func (f *Feed) StatPaths(ctx context.Context, paths []string, includeExtents bool) ([]listing.Entry, error) {
 	resolvedPaths := make([]string, len(paths))

@@ -90,6 +90,7 @@ func (f *Feed) retireVacated(entryPath string) bool {
 	if f.hasItem(func(i *item) bool { return i.isRunning && exnode.IsWithin(string(i.Path), vacated) }) {
 		f.consumer.WaitForDeliveries()
 	}
+	deletedUnits := f.listDeletedUnits(vacated)
 	if f.consumer.RetireCopy(vacated, f.vacancies[vacated]) != nil {
 		f.retirementRetryTimes[vacated] = time.Now().Add(postponementDelay)
 		return false
@@ -98,8 +99,26 @@ func (f *Feed) retireVacated(entryPath string) bool {
 	f.withLock(func() {
 		f.records.deleteTree(vacated)
 		f.deleteVacancies(vacated)
+		for unit, record := range deletedUnits {
+			f.records.setRecord(unit, record)
+		}
 	})
 	return true
+}
+
+// listDeletedUnits returns the records of the units in a vacated directory that the user has deleted.
+// They outlast its retirement, because its successor may be the same directory, restored from the trash.
+func (f *Feed) listDeletedUnits(vacated string) map[string]Record {
+	units := map[string]Record{}
+	f.withLock(func() {
+		if node := f.records.findNode(vacated, false); node != nil {
+			node.visitTree(vacated, func(unit string, node *recordNode) { units[unit] = node.Record })
+		}
+	})
+	maps.DeleteFunc(units, func(unit string, record Record) bool {
+		return record.Digest <= skippedDigest || !f.consumer.WasDeleted(unit, vacated, f.vacancies[vacated])
+	})
+	return units
 }
 
 // deleteVacancies requires the mutex.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -213,7 +214,11 @@ func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Deliv
 	if delivery.IsIncomplete {
 		output.FinalName = addNameSuffix(name, incompleteSuffix)
 	}
+	if delivery.OutputPath != "" {
+		output.Label = formatOutputLabel(m.catalog.newExNode(ctx, delivery.Entry).File)
+	}
 	var totals Result
+	var linkedFiles []exnode.ExNode
 	hasCopy := m.tree.HasEntry(name)
 	nodes := m.listUnit(ctx, delivery, true, &result)
 	if name == destination.RootName && !m.ownsRoot {
@@ -227,6 +232,7 @@ func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Deliv
 		output.Manifest[stagedName] = stagedName == destination.RootName || m.isSelected(node.File)
 		if hasCopy && node.Type != exnode.TypeDirectory {
 			staged.tree.LinkFrom(m.tree, m.getLocalName(node.Path), stagedName)
+			linkedFiles = append(linkedFiles, node)
 		}
 		if node.Type != exnode.TypeFile {
 			staged.addEntry(ctx, node)
@@ -235,6 +241,9 @@ func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Deliv
 		if totals.Files, totals.Bytes = totals.Files+1, totals.Bytes+node.Size; !staged.isPrefetched(node.File) {
 			staged.startFile(ctx, node, writerSites, staged.recordFileResult)
 		}
+	}
+	if result.err == nil {
+		staged.replaceEditedLinks(ctx, linkedFiles, writerSites)
 	}
 	staged.finishTree(result.err != nil)
 	result.err = cmp.Or(context.Cause(ctx), errors.Join(result.err, staged.results.toError()))
@@ -245,10 +254,26 @@ func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Deliv
 		result.err = cmp.Or(m.tree.DiscardStaging(name), fetch.ErrContentReplaced)
 	case result.err == nil:
 		if result.err = m.tree.PublishStaging(output); result.err == nil {
-			m.recordPublished(ctx, delivery, output, totals)
+			m.recordPublished(delivery, output, totals)
 		}
 	}
 	return result
+}
+
+// replaceEditedLinks waits for the jobs. It then downloads those of nodes that the user has edited, through the previous copy, since their verification.
+func (s *stagedUnit) replaceEditedLinks(ctx context.Context, nodes []exnode.ExNode, writerSites []exnode.Site) {
+	for formerCount := 0; len(nodes) != formerCount; {
+		if s.jobs.Wait(); s.results.toError() != nil || ctx.Err() != nil {
+			return
+		}
+		formerCount, nodes = len(nodes), slices.DeleteFunc(nodes, func(node exnode.ExNode) bool {
+			isEdited := node.Type == exnode.TypeFile && s.tree.HasEditedLink(s.getLocalName(node.Path))
+			if isEdited {
+				s.startFile(ctx, node, writerSites, s.recordFileResult)
+			}
+			return isEdited
+		})
+	}
 }
 
 func (s *stagedUnit) recordFileResult(err error) {
@@ -257,12 +282,12 @@ func (s *stagedUnit) recordFileResult(err error) {
 	}
 }
 
-func (m *mirror) recordPublished(ctx context.Context, delivery changefeed.Delivery, output destination.StagedOutput, totals Result) {
+func (m *mirror) recordPublished(delivery changefeed.Delivery, output destination.StagedOutput, totals Result) {
 	if output.FinalName == destination.RootName {
 		m.ownsRoot = true
 	}
-	if delivery.OutputPath != "" && (output.FinalName != destination.RootName || m.tree.GetOutputLabel(output.FinalName) != "") {
-		m.tree.SetOutputLabel(output.FinalName, formatOutputLabel(m.catalog.newExNode(ctx, delivery.Entry).File))
+	if output.Label != "" && (output.FinalName != destination.RootName || m.tree.GetOutputLabel(output.FinalName) != "") {
+		m.tree.SetOutputLabel(output.FinalName, output.Label)
 	}
 	if m.results.addDeliveredFiles(totals.Files, totals.Bytes); delivery.IsIncomplete {
 		m.results.reportNotice(fmt.Sprintf("%q has lost files before its delivery, so the rest is in %q", delivery.Path, output.FinalName))

@@ -52,6 +52,8 @@ type Engine struct {
 	reads         *readCache
 	readReports   readReports
 	getDiskSpace  diskSpaceFunc
+	// avoidsExtendedAttributes is set only by tests.
+	avoidsExtendedAttributes bool
 }
 
 // NewEngine returns an Engine, which the caller must close.

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,7 +25,8 @@ type fileJob struct {
 	node         exnode.ExNode
 	localName    string
 	avoidedSites []exnode.Site
-	isUnlisted   bool // as in [fetch.Range]
+	isUnlisted   bool      // as in [fetch.Range]
+	dueAt        time.Time // likewise
 	// partial is nil if the file is identical already.
 	partial *destination.Partial
 
@@ -46,6 +48,9 @@ type fileJob struct {
 // newFileJob returns a job that the transfer waits for. The caller must release the planner's reference, as startPlanner does.
 func (t *treeDownload) newFileJob(node exnode.ExNode, avoidedSites []exnode.Site, onFinish func(*fileJob)) *fileJob {
 	job := &fileJob{transfer: t, node: node, localName: t.getLocalName(node.Path), avoidedSites: avoidedSites, onFinish: onFinish}
+	if t.options.Follow { // it outlasts outages, and does not repeat a file that has failed
+		job.dueAt = time.Now()
+	}
 	job.references.Store(1)
 	t.jobs.Add(1)
 	return job
@@ -187,7 +192,7 @@ func (j *fileJob) queuePrefix(extent exnode.Extent, endOffset int64) {
 func (j *fileJob) newPiece(extent exnode.Extent, offset, endOffset int64, onFinish func(*fetch.Range)) *piece {
 	j.references.Add(1)
 	return &piece{
-		Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites, IsUnlisted: j.isUnlisted},
+		Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites, IsUnlisted: j.isUnlisted, DueAt: j.dueAt},
 		length:   endOffset - offset,
 		onFinish: onFinish,
 	}

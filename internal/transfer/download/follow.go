@@ -88,6 +88,9 @@ func (f *follower) FindUnit(remotePath string, isDirectory bool) string {
 
 func (*follower) FollowsAttributes() bool { return true }
 
+// WasDeleted is false, because a follower ends with all of the tree.
+func (*follower) WasDeleted(_, _ string, _ exnode.Version) bool { return false }
+
 func (f *follower) AddDirectory(ctx context.Context, entry listing.Entry) {
 	if f.prepareDestination(entry.File) {
 		f.addEntry(ctx, f.catalog.newExNode(ctx, entry))

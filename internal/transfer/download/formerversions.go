@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"path"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -21,6 +22,8 @@ type outputCopy struct {
 	output exnode.File
 	// label is the version that an earlier download has recorded on the copy, or "".
 	label string
+	// mayBeMixed means that shards may have written a predecessor into the copy, whatever its label says.
+	mayBeMixed bool
 	// isDirectory has the output's entries so far, and isUnreadable those whose children are unknown, by local name.
 	isDirectory, isUnreadable map[string]bool
 	// deferred has the entries from the first one that the copy lacks or has in another state. differingName is one of the latter.
@@ -46,7 +49,7 @@ func (t *treeDownload) separateFormerVersions(nodes iter.Seq2[exnode.ExNode, err
 			} else if !yield(node, err) || err != nil {
 				return
 			}
-			if outputPath == "" && node.OutputPath != "" && node.Type == exnode.TypeDirectory && t.options.OnDryRun == nil && t.tree != nil {
+			if outputPath == "" && (node.OutputPath != "" || t.isNewerThanShards(node.File)) && node.Type == exnode.TypeDirectory && t.options.OnDryRun == nil && t.tree != nil {
 				outputPath, current = node.Path, t.openOutputCopy(node.File)
 			}
 		}
@@ -54,24 +57,48 @@ func (t *treeDownload) separateFormerVersions(nodes iter.Seq2[exnode.ExNode, err
 	}
 }
 
-// formatOutputLabel takes a directory from catalog.newExNode. Of one from a portable exNode, only the time is known.
+// formatOutputLabel takes a directory from catalog.newExNode. Of one that an earlier release has exported, only the time is known.
 func formatOutputLabel(output exnode.File) string {
 	return fmt.Sprint(output.Version, output.ModTime.UnixNano())
+}
+
+// setOutputLabel skips an ordinary directory.
+func (t *treeDownload) setOutputLabel(directory exnode.File) {
+	if directory.OutputPath != "" {
+		t.labelCopy(t.getLocalName(directory.Path), formatOutputLabel(directory))
+	}
+}
+
+// labelCopy leaves the label to writeEntry if the directory name does not exist, because patterns may select nothing in it.
+func (t *treeDownload) labelCopy(name, label string) {
+	if t.unlabelledName, t.pendingLabel = name, label; t.tree.HasEntry(name) {
+		t.tree.SetOutputLabel(name, label)
+		t.unlabelledName = ""
+	}
 }
 
 // openOutputCopy returns nil if the copy is empty.
 func (t *treeDownload) openOutputCopy(output exnode.File) *outputCopy {
 	name := t.getLocalName(output.Path)
 	if !t.tree.HasChildren(name) {
-		t.tree.SetOutputLabel(name, formatOutputLabel(output))
+		t.setOutputLabel(output)
 		return nil
 	}
-	return &outputCopy{output: output, label: t.tree.GetOutputLabel(name), isDirectory: map[string]bool{}, isUnreadable: map[string]bool{}}
+	current := &outputCopy{output: output, mayBeMixed: t.isNewerThanShards(output), isDirectory: map[string]bool{}, isUnreadable: map[string]bool{}}
+	if label := t.tree.GetOutputLabel(name); !strings.HasPrefix(label, stagedLabelPrefix) { // a staged version may be the one that was published
+		current.label = label
+	}
+	return current
 }
 
-// hasOtherLabel reveals another version even if the output has changed none of the copy's files.
-func (c *outputCopy) hasOtherLabel() bool {
-	return c.label != "" && c.label != formatOutputLabel(c.output)
+// hasOtherVersion reveals another version even if the output has changed none of the copy's files.
+func (c *outputCopy) hasOtherVersion() bool {
+	return c.mayBeMixed || c.label != "" && c.label != formatOutputLabel(c.output)
+}
+
+// needsSeparation is false for a copy of the same version, whatever the user has added, changed or deleted.
+func (c *outputCopy) needsSeparation() bool {
+	return c.hasOtherVersion() || len(c.deferred) > 0 && (c.label == "" || c.output.Version == 0)
 }
 
 // deferEntry records an entry of the output, and reports whether its download must wait for finishOutputCopy.
@@ -95,12 +122,13 @@ func (t *treeDownload) deferEntry(current *outputCopy, node exnode.ExNode) bool 
 
 // finishOutputCopy reports whether the listing may continue. current may be nil.
 func (t *treeDownload) finishOutputCopy(current *outputCopy, yield func(exnode.ExNode, error) bool) bool {
-	if current == nil || len(current.deferred) == 0 && !current.hasOtherLabel() {
+	if current == nil {
 		return true
-	}
-	if err := t.separateExtraEntries(current); err != nil {
-		yield(exnode.ExNode{}, err)
-		return false
+	} else if current.needsSeparation() {
+		if err := t.separateExtraEntries(current); err != nil {
+			yield(exnode.ExNode{}, err)
+			return false
+		}
 	}
 	for _, node := range current.deferred {
 		if !yield(node, nil) {
@@ -123,10 +151,10 @@ func (t *treeDownload) separateExtraEntries(current *outputCopy) error {
 		return (!exists || isRemoteDirectory != isDirectory) && t.IsSelected(path.Join(t.remoteRoot, entryName), isDirectory)
 	})
 	if len(extras) > 0 && name == destination.RootName && t.parentDirectory == "" {
-		if current.differingName == "" && !current.hasOtherLabel() {
+		if current.differingName == "" && !current.hasOtherVersion() {
 			return nil
 		}
-		return connect.NewError(connect.CodeAborted, fmt.Errorf("%s has another version of %q, and entries that the published output %q lacks, such as %q; %w",
+		return connect.NewError(connect.CodeAborted, fmt.Errorf("%s has another version of %q, and entries that the present version of %q lacks, such as %q; %w",
 			t.directory, cmp.Or(current.differingName, path.Base(t.remoteRoot)), t.remoteRoot, extras[0], errOtherVersion))
 	}
 	isWhole := len(t.options.Include)+len(t.options.Exclude) == 0
@@ -135,7 +163,7 @@ func (t *treeDownload) separateExtraEntries(current *outputCopy) error {
 	}
 	err := t.moveExtraEntries(name, extras, current.output.Tree.Version)
 	if err == nil && isWhole {
-		t.tree.SetOutputLabel(name, formatOutputLabel(current.output))
+		t.setOutputLabel(current.output)
 	}
 	return err
 }
@@ -157,7 +185,7 @@ func (t *treeDownload) moveExtraEntries(name string, extras []string, version ex
 	}
 	numberedName, err := tree.MoveExtraEntries(name, extras, version)
 	if err == nil {
-		t.results.reportNotice(fmt.Sprintf("The entries of %q that the published output lacks are now in %q", name, numberedName))
+		t.results.reportNotice(fmt.Sprintf("The entries of %q that its present version lacks are now in %q", name, numberedName))
 	}
 	return err
 }

@@ -6,7 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -65,12 +66,37 @@ func (e *Engine) addRemoteTree(ctx context.Context, t *treeDownload) error {
 		}
 	})
 
+	stagedOutputs, err := t.listStagedOutputs(ctx)
+	if err != nil {
+		return err
+	}
 	listOptions := t.GetPatterns()
 	listOptions.OnRoot, listOptions.OnUnfinished = func(root listing.Entry) { t.listedRoot = root }, t.recordMarks
-	err := e.addTree(ctx, t, e.catalog.listTree(ctx, t.remoteRoot, listOptions, true))
-	if isAbsent := connect.CodeOf(err) == connect.CodeNotFound && t.directory == ""; err == nil || isAbsent {
-		if isStaged, stagedErr := e.addStagedTrees(ctx, t); isStaged || !isAbsent {
-			return stagedErr
+	err = e.addTree(ctx, t, func(yield func(exnode.ExNode, error) bool) {
+		e.catalog.listTree(ctx, t.remoteRoot, listOptions, true)(func(node exnode.ExNode, err error) bool {
+			delete(stagedOutputs, node.Path)
+			return yield(node, err)
+		})
+	})
+	isAbsent := connect.CodeOf(err) == connect.CodeNotFound && t.directory == ""
+	if err != nil && !isAbsent {
+		return err
+	} else if isStaged, stagedErr := e.addStagedTrees(ctx, t); isStaged || stagedErr != nil {
+		err = stagedErr
+	}
+	// An output that has been published between the two listings was in neither.
+	for _, outputPath := range slices.Sorted(maps.Keys(stagedOutputs)) {
+		entries, statErr := e.catalog.StatPaths(ctx, []string{stagedOutputs[outputPath]}, false)
+		switch t.jobs.Wait(); {
+		case statErr != nil || entries[0].Path == "":
+			err = cmp.Or(statErr, err)
+		case outputPath == t.remoteRoot:
+			return e.addTree(ctx, t, e.catalog.listTree(ctx, outputPath, listOptions, true))
+		case entries[0].Type == exnode.TypeSymlink: // listTree would follow it
+			entries[0].Path = outputPath
+			t.addEntry(ctx, e.catalog.newExNode(ctx, entries[0]))
+		default:
+			err = cmp.Or(err, e.addTree(ctx, t, e.catalog.listTree(ctx, outputPath, listing.Options{}, true)))
 		}
 	}
 	return err
@@ -78,9 +104,6 @@ func (e *Engine) addRemoteTree(ctx context.Context, t *treeDownload) error {
 
 // GetPortable is Get for the contents of a portable exNode. It ignores options.Follow.
 func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, localPath string, options Options) (Result, error) {
-	if strings.HasSuffix(localPath, "/") {
-		localPath += "." // the root's name is not among the arguments, so its contents go into localPath
-	}
 	return e.runShare(ctx, portable.Root, localPath, options, func(ctx context.Context, t *treeDownload) error {
 		t.countTotals(portable.ExNodes())
 		return e.addTree(ctx, t, portable.ExNodes())

@@ -20,11 +20,15 @@ import (
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 // incompleteOutputPattern matches a name up to a component that the catalog gives to what is left of an output that was never completed.
 var incompleteOutputPattern = regexp.MustCompile(`(?s)^(.*?/)?\.[^/]+\.~incomplete(-\d+)?~(/|$)`)
+
+// keptVersionPattern matches the name that the catalog gives to a replaced version which it keeps.
+var keptVersionPattern = regexp.MustCompile(`(^|/)\.[^/]*\.~\d+~$`)
 
 // outputFollower is the consumer of a subscription.
 type outputFollower struct {
@@ -39,6 +43,7 @@ type outputFollower struct {
 	isMarkReported       map[string]bool // by remote path
 	// isRootModeFinal means that restrictRootMode has nothing left to do.
 	isRootModeFinal bool
+	rootResolvedAt  time.Time
 	// lastIncompleteName keeps the files of one such output from repeating its notice.
 	lastIncompleteName atomic.Value
 }
@@ -101,6 +106,7 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 		startedAt := time.Now()
 		status, err := f.pollChanges(ctx, changefeed.MaxPollWait)
 		if err == nil {
+			f.followRootLink(ctx)
 			if status.ActiveUploads+status.InterruptedUploads == 0 { // no upload is left that could save the others
 				f.discardPrefetches(func(unit string, _ time.Time) bool { return !f.feed.IsInBacklog(unit) })
 			}
@@ -121,6 +127,18 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 		_ = wait.Sleep(ctx, changefeed.MaxPollWait) // the loop's condition sees the cancellation
 	}
 	return ctx.Err()
+}
+
+// followRootLink leaves a failed lookup to its next call.
+func (f *outputFollower) followRootLink(ctx context.Context) {
+	if time.Since(f.rootResolvedAt) < changefeed.MaxPollWait {
+		return
+	}
+	f.rootResolvedAt = time.Now()
+	if target := f.feed.FollowRootLink(ctx); target != "" {
+		f.discardPrefetches(func(string, time.Time) bool { return true })
+		f.results.reportNotice(fmt.Sprintf("%q now leads to %q, which is delivered instead", f.remoteRoot, target))
+	}
 }
 
 // removeAbandoned deletes, in the dirty directories that are due, the subscription's incomplete entries of the outputs that are neither
@@ -179,9 +197,15 @@ func (f *outputFollower) isAnnounced(unit string, file exnode.File) bool {
 func (*outputFollower) FollowsAttributes() bool { return false }
 
 func (f *outputFollower) AddDirectory(ctx context.Context, entry listing.Entry) {
-	if entry.Path != f.remoteRoot && f.prepareDestination(entry.File) {
-		// If this fails, so does the delivery of each output in the directory.
-		_ = f.tree.DeclareDirectory(f.getLocalName(entry.Path), f.catalog.newExNode(ctx, entry).Attributes)
+	if name := f.getLocalName(entry.Path); entry.Path != f.remoteRoot && f.prepareDestination(entry.File) {
+		// If these fail, so does the delivery of each output in the directory.
+		if f.requiresFile(entry.File) && f.tree.HasRegularFile(name) { // the copy of a removed file, or the user's
+			if numberedName := f.tree.FindNumberedName(name, entry.LinkRevision); f.tree.MoveEntry(name, numberedName) == nil {
+				f.onRetired(name, numberedName)
+				f.reportRetiredCopy(numberedName)
+			}
+		}
+		_ = f.tree.DeclareDirectory(name, f.catalog.newExNode(ctx, entry).Attributes)
 	}
 }
 
@@ -302,6 +326,9 @@ func (f *outputFollower) MoveCopy(move changefeed.Move) bool {
 		return false
 	}
 	sourceName, destinationName := f.getLocalName(move.Source), f.getLocalName(move.Destination)
+	if keptVersionPattern.MatchString(sourceName) && !f.tree.HasEntry(sourceName) { // its record has only kept it from being delivered
+		return false
+	}
 	isInUse, unlock := f.receiver.LockOutputs(destinationName)
 	defer unlock()
 	_, unlockSource := f.receiver.LockOutputs(sourceName)
@@ -325,6 +352,11 @@ func (f *outputFollower) RetireCopy(remotePath string, version exnode.Version) e
 		f.results.reportNotice(fmt.Sprintf("%q is not delivered until the copy of its predecessor can be moved aside: %v", remotePath, err))
 	}
 	return err
+}
+
+// WasDeleted is false once an interrupted retirement may have taken the copy.
+func (f *outputFollower) WasDeleted(unit, directory string, version exnode.Version) bool {
+	return !f.tree.HasEntry(f.getLocalName(unit)) && !f.tree.HasEntry(destination.FormatRetiredName(f.getDirectoryName(directory), version))
 }
 
 func (f *outputFollower) DiscardUnit(output string) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -25,7 +26,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/manager/fileservice/fileservicetest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
@@ -497,14 +497,26 @@ func TestOutputsMergeIntoADirectoryThatHadOtherEntries(t *testing.T) {
 }
 
 func TestRepeatedGetDetectsAVersionThatChangesNoFileWithoutExtendedAttributes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newScriptFixture(t)
-		f.runScript("publish /run/chk/old=1")
-		require.NoError(t, f.getOutput(false))
-		_ = unix.Removexattr(f.localRoot, "user.depotfs.output") // it fails on a file system that has none
-		f.runScript("publish /run/chk/new=2")
-		knownbug.ExpectFailure(t, f.getOutput(false) != nil, "without extended attributes, LOCAL keeps the old version's other files")
-	})
+	for _, isFollower := range []bool{false, true} {
+		runWithScriptFixture(t, fmt.Sprint(isFollower), func(t *testing.T, f *scriptFixture) {
+			f.engine.avoidsExtendedAttributes = true
+			f.runScript("publish /run/chk/a=1 /run/chk/old=1")
+			require.NoError(t, f.getOutput(false))
+			f.runScript("edit notes")
+			require.NoError(t, f.getOutput(false))
+			f.runScript("publish /run/chk/new=2")
+			require.ErrorIs(t, f.getOutput(false), errOtherVersion)
+
+			f.localRoot = t.TempDir()
+			require.NoError(t, f.getPartialRun(Options{}))
+			f.runScript("publish /run/chk/last=3")
+			f.finishRun()
+			require.NoError(t, f.getPartialRun(Options{Follow: isFollower}))
+			require.NoFileExists(t, f.localRoot+"/chk/new")
+			labels, _ := filepath.Glob(f.localRoot + "/*/.depotfs-*/*")
+			require.Len(t, labels, 1)
+		})
+	}
 }
 
 func TestPartialFilesOfAReplacedVersionAreRemoved(t *testing.T) {

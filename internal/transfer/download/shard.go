@@ -27,6 +27,23 @@ type shardState struct {
 	listingHash  hash.Hash
 	dividedFiles []exnode.File
 	rootNode     *exnode.ExNode
+	// lastLinkRevision is the latest at which a listed directory got its path.
+	lastLinkRevision exnode.Version
+	// firstShardRevision is the earliest that a shard has listed. It is zero unless this download is completing their work.
+	firstShardRevision exnode.Version
+}
+
+// getLinkRevision returns the revision at which a directory from catalog.newExNode got its path, unless a listed ancestor has a later one.
+func (t *treeDownload) getLinkRevision(directory exnode.File) exnode.Version {
+	if directory.Path == t.remoteRoot {
+		return t.listedRoot.LinkRevision
+	}
+	return directory.Version
+}
+
+// isNewerThanShards reports whether a shard may have listed a predecessor of a directory.
+func (t *treeDownload) isNewerThanShards(directory exnode.File) bool {
+	return t.firstShardRevision != 0 && t.getLinkRevision(directory) > t.firstShardRevision
 }
 
 // runShare is runTransfer for a download that may be a shard.
@@ -49,6 +66,9 @@ func (e *Engine) runShare(ctx context.Context, remoteRoot, localPath string, opt
 func (t *treeDownload) openShardLog() {
 	if t.tree != nil && t.options.OnDryRun == nil && t.owner == "" {
 		t.shardLog = t.tree.OpenShardLog(fmt.Sprintf("%q %q %q %q", t.remoteRoot, t.rootName, t.options.Include, t.options.Exclude), t.share)
+		if !t.share.IsDivided() {
+			t.firstShardRevision = t.shardLog.GetFirstRevision()
+		}
 	}
 }
 
@@ -87,7 +107,7 @@ func (t *treeDownload) completeShards(ctx context.Context, isStale bool, addEntr
 	if t.rootNode != nil { // the shard that has created the root may have begun after this one
 		t.results.addError(t.tree.DeclareDirectory(t.rootName, t.rootNode.Attributes))
 	}
-	if !isStale {
+	if t.firstShardRevision = t.shardLog.GetFirstRevision(); !isStale && (t.firstShardRevision == 0 || t.lastLinkRevision <= t.firstShardRevision) {
 		return nil
 	}
 	t.results.reportNotice("The shards have not delivered one whole version, so this one compares and completes all of it")
@@ -114,10 +134,13 @@ func (t *treeDownload) writeShare(ctx context.Context, node exnode.ExNode, onRes
 	} else if node.Path == t.remoteRoot {
 		t.rootNode = &node
 	}
+	if node.Type == exnode.TypeDirectory {
+		t.lastLinkRevision = max(t.lastLinkRevision, t.getLinkRevision(node.File))
+	}
 	fmt.Fprintf(t.listingHash, "%q %q %v\n", name, contentKey, node.Mode)
 	_, isPresent := t.tree.CompareState(name, node.File)
 	if err == nil && !isPresent && node.Type != exnode.TypeDirectory {
-		err = t.shardLog.Create(t.rootName)
+		err = t.shardLog.Create(t.rootName, max(t.listedRoot.LinkRevision, t.listedRoot.Tree.Version))
 	}
 	piece, hasShare := t.share.FindPiece(node.Path, node.Size)
 	switch {

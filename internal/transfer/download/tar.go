@@ -8,11 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -23,11 +23,14 @@ import (
 )
 
 const (
-	// maxTarQueueBytes lets the batcher open its next sections while the previous ones await their turn in the archive.
-	maxTarQueueBytes = 2 * minOpenSections * fetch.SectionBytes
+	// maxTarQueueBytes lets the batcher open further sections while the previous ones await their turn in the archive.
+	// With the batcher's buffers and the runtime, the process must stay below the documented 512 MiB.
+	maxTarQueueBytes = (minOpenSections + 2) * fetch.SectionBytes
 	// maxTarQueueLength keeps as many small files in flight as dozens of requests hold.
 	maxTarQueueLength = 1 << 15
-	tarBufferBytes    = 256 << 10
+	// tarRecordBytes is the record size of tar programs. GNU tar damages an archive of another length when it deletes a member.
+	tarRecordBytes = 20 * 512
+	tarBufferBytes = 25 * tarRecordBytes
 )
 
 // tarItem is a header, or else a piece of the file of the last header.
@@ -51,7 +54,8 @@ type tarArchive struct {
 // it cannot read. After any error, output ends inside a member.
 func (e *Engine) GetTar(ctx context.Context, remotePath string, output io.Writer, options Options) (Result, error) {
 	buffered := bufio.NewWriterSize(output, tarBufferBytes)
-	writer := tar.NewWriter(buffered)
+	counter := &countingWriter{Writer: buffered}
+	writer := tar.NewWriter(counter)
 	var result Result
 	err := error(connect.NewError(connect.CodeInvalidArgument, errors.New("a tar archive excludes following, shards and a dry run")))
 	if !options.Follow && options.OnDryRun == nil && options.Shard.Count == 0 {
@@ -69,10 +73,23 @@ func (e *Engine) GetTar(ctx context.Context, remotePath string, output io.Writer
 	}
 	if err == nil {
 		err = writer.Close()
+	}
+	if err == nil {
+		_, err = buffered.Write(make([]byte, (tarRecordBytes-counter.byteCount%tarRecordBytes)%tarRecordBytes))
 	} else {
 		_ = writer.WriteHeader(newIncompleteHeader()) // it fails if a member is incomplete already
 	}
 	return result, cmp.Or(err, buffered.Flush())
+}
+
+type countingWriter struct {
+	io.Writer
+	byteCount int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.byteCount += int64(len(data))
+	return w.Writer.Write(data)
 }
 
 // newIncompleteHeader returns the header of a member whose data never follows. GNU tar accepts an archive that ends between members.
@@ -109,10 +126,11 @@ func (a *tarArchive) queueEntry(ctx context.Context, node exnode.ExNode, isSelec
 	}
 }
 
+// newHeader has no owner, so that every user gets the same bytes.
 func (a *tarArchive) newHeader(file exnode.File) *tar.Header {
 	header := &tar.Header{
 		Format: tar.FormatPAX, Name: cmp.Or(strings.TrimPrefix(file.Path, exnode.DirectoryPrefix(path.Dir(a.remoteRoot))), "."),
-		Mode: int64(file.Mode.Perm()), ModTime: file.ModTime, Uid: os.Getuid(), Gid: os.Getgid(),
+		Mode: int64(file.Mode.Perm()), ModTime: file.ModTime,
 	}
 	switch file.Type {
 	case exnode.TypeDirectory:
@@ -121,6 +139,9 @@ func (a *tarArchive) newHeader(file exnode.File) *tar.Header {
 		header.Typeflag, header.Linkname = tar.TypeSymlink, file.LinkTarget
 	default:
 		header.Typeflag, header.Size = tar.TypeReg, file.Size
+	}
+	if !utf8.ValidString(header.Name) || !utf8.ValidString(header.Linkname) { // a pax record must be UTF-8, but GNU's header has whole seconds only
+		header.Format = tar.FormatGNU
 	}
 	return header
 }

@@ -121,6 +121,21 @@ func TestTarReadsAheadOfABlockedOutputOnlyUpToItsLimit(t *testing.T) {
 		_, err := f.engine.GetTar(t.Context(), "/run", writer, Options{})
 		require.ErrorIs(t, err, io.ErrClosedPipe)
 		require.Greater(t, f.GetTraffic(f.Depots...).ByteCount, int64(fetch.SectionBytes))
-		require.LessOrEqual(t, f.GetTraffic(f.Depots...).ByteCount, int64(maxTarQueueBytes))
+		require.LessOrEqual(t, f.GetTraffic(f.Depots...).ByteCount, int64(320<<20), "the rest of the process takes up to 192 MiB")
+	})
+}
+
+func TestTarHasWholeRecordsNoOwnerAndOnlyValidPaxRecords(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.saveFile("/run/latin-\xe9", []byte("data"), 64)
+		archive, err := f.getTar("/run", Options{})
+		require.NoError(t, err)
+		require.Zero(t, len(archive)%10240)
+		reader := tar.NewReader(bytes.NewReader(archive))
+		for header, err := reader.Next(); !errors.Is(err, io.EOF); header, err = reader.Next() {
+			require.NoError(t, err)
+			require.Zero(t, header.Uid|header.Gid)
+			require.NotContains(t, header.PAXRecords, "path")
+		}
 	})
 }

@@ -30,6 +30,8 @@ type pipeline struct {
 	options Options
 	slots   fileSlots
 	syncer  destination.Syncer
+	// avoidsExtendedAttributes is as in [destination.Options].
+	avoidsExtendedAttributes bool
 	// discardsPartial reports whether to delete what a download has written before it failed.
 	discardsPartial func(error) bool
 
@@ -61,6 +63,8 @@ type treeDownload struct {
 	// childPrefix precedes the names of the entries below remoteRoot. If tree is the parent of a file's
 	// destination, it confines the entries of a directory that later gets the path of that file.
 	childPrefix string
+	// unlabelledName is the copy of an output that gets pendingLabel once it exists.
+	unlabelledName, pendingLabel string
 	// listedRoot is remoteRoot at the start of its listing, under its resolved path.
 	listedRoot listing.Entry
 	unfinished exnode.UnfinishedError
@@ -87,6 +91,7 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 		selection: selection, remoteRoot: remoteRoot, localPath: localPath, results: newResultCollector(options.OnProgress, options.OnNotice),
 		pending: map[string]*pendingFile{}, abort: abort,
 	}
+	t.avoidsExtendedAttributes = e.avoidsExtendedAttributes
 	ctx = fetch.WithWaitHandler(ctx, func(reason error) { t.results.reportNotice(FormatWaitNotice(reason)) })
 	t.batcher = startBatcher(ctx, e)
 	t.planners, t.publishers = newWorkerPool(min(plannerCount, destination.GetSyncLimit())), newWorkerPool(destination.GetSyncLimit())
@@ -148,6 +153,9 @@ func (t *treeDownload) writeEntry(ctx context.Context, node exnode.ExNode, isSel
 	default:
 		t.startFile(ctx, node, nil, onFileResult)
 	}
+	if isSelected && t.unlabelledName != "" && exnode.IsWithin(name, t.unlabelledName) {
+		t.labelCopy(t.unlabelledName, t.pendingLabel)
+	}
 }
 
 // startFile blocks while every planner is busy. It calls onResult once the file has its name, or has failed.
@@ -179,7 +187,7 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 	t.rootName = destination.RootName
 	options := destination.Options{
 		Syncer: t.syncer, RootMode: fs.ModePerm, InPlace: t.options.InPlace,
-		Owner: t.owner, DeliveryLog: t.deliveryLog, OnWarning: t.results.reportNotice,
+		Owner: t.owner, DeliveryLog: t.deliveryLog, OnWarning: t.results.reportNotice, AvoidExtendedAttributes: t.avoidsExtendedAttributes,
 	}
 	if first.Path == t.remoteRoot && first.Type != exnode.TypeDirectory {
 		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {

@@ -197,6 +197,7 @@ func TestQueuedOutputsAreProcessedAfterARenameAndARemoval(t *testing.T) {
 		}
 		f.subscribeDuring(Config{}, func() {
 			f.saveFiles("/run/first", "/run/a/second", "/run/a/third")
+			time.Sleep(time.Second / 2) // so that no poll coincides with the end of a processing
 			isCutOff.Store(true)
 			f.moveEntry("/run/a", "/run/b")
 			f.removeTree("/run/b")

@@ -3,7 +3,11 @@
 package changelog
 
 import (
+	"slices"
+	"time"
+
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/replication"
 )
@@ -45,13 +49,26 @@ const (
 type Change struct {
 	Kind ChangeKind
 	// HasNewData describes an EntryWritten that brought a file, a symlink or a tree to Path.
-	HasNewData  bool
-	Revision    core.Revision
-	Path        string
-	Extent      core.ExtentID
-	Removal     *Removal            // set for an EntryRemoved
-	Announced   *replication.Extent // set for an ExtentRegistered whose replicas are not listed
-	ProposeTime int64               // as in [pb.Command]
+	HasNewData   bool
+	Revision     core.Revision
+	Path         string
+	Extent       core.ExtentID
+	Removal      *Removal            // set for an EntryRemoved
+	Announced    *replication.Extent // set for an ExtentRegistered whose replicas are not listed
+	Exposure     *Exposure           // set for a TreeExposed that changes no directory
+	ProposeTime  int64               // as in [pb.Command]
+	appliedAfter time.Duration       // since Log.startedAt
+}
+
+// Exposure names the only users who may have gained or lost access to a directory.
+type Exposure struct{ Users []string }
+
+// getRetainedBytes is getVariableBytes with the exposure, for which no command is charged.
+func (c Change) getRetainedBytes() int {
+	if c.Exposure == nil {
+		return c.getVariableBytes()
+	}
+	return c.getVariableBytes() + core.ChangeBytes*len(c.Exposure.Users)
 }
 
 // getVariableBytes returns the memory of the change's path and announced extent.
@@ -94,20 +111,37 @@ const maxRetainedChanges = 1 << 18
 type Log struct {
 	Changes       []Change
 	Horizon       core.Revision // every change after this revision is retained
-	HorizonTime   int64         // no other change has a later proposeTime
-	variableBytes int           // of changes; at most a quarter of MaxCommandBytes
+	horizonTime   int64         // no other change has a later proposeTime
+	startedAt     time.Time
+	variableBytes int // of changes; at most a quarter of MaxCommandBytes
+}
+
+// NewLog returns an empty log that begins now, after the revision horizon.
+func NewLog(horizon core.Revision) Log {
+	return Log{Horizon: horizon, horizonTime: clock.Wall().UnixNano(), startedAt: time.Now()}
 }
 
 // Append adds the changes of a committed command, and drops the oldest that exceed the limits.
 func (l *Log) Append(changes []Change) {
-	l.Changes = append(l.Changes, changes...)
+	appliedAfter := time.Since(l.startedAt)
 	for _, change := range changes {
-		l.variableBytes += change.getVariableBytes()
+		change.appliedAfter = appliedAfter
+		l.Changes, l.variableBytes = append(l.Changes, change), l.variableBytes+change.getRetainedBytes()
 	}
 	for len(l.Changes) > maxRetainedChanges || l.variableBytes > core.MaxCommandBytes/4 {
-		l.HorizonTime = l.Changes[0].ProposeTime
-		l.Horizon, l.variableBytes, l.Changes = l.Changes[0].Revision, l.variableBytes-l.Changes[0].getVariableBytes(), l.Changes[1:]
+		l.horizonTime = l.Changes[0].ProposeTime
+		l.Horizon, l.variableBytes, l.Changes = l.Changes[0].Revision, l.variableBytes-l.Changes[0].getRetainedBytes(), l.Changes[1:]
 	}
+}
+
+// FindFirstChange returns the index of the first change that may be younger than age, or -1. Unless isExact, the log may lack earlier such changes.
+// Wall clocks differ and step, so the time of this manager's apply counts too, unless the log is younger than age and may have replayed the change.
+func (l *Log) FindFirstChange(age time.Duration) (index int, isExact bool) {
+	pastTime, pastUptime := clock.Wall().Add(-age).UnixNano(), time.Since(l.startedAt)-age
+	index = slices.IndexFunc(l.Changes, func(change Change) bool {
+		return change.ProposeTime > pastTime || pastUptime > 0 && change.appliedAfter > pastUptime
+	})
+	return index, l.horizonTime <= pastTime || len(l.Changes) > 0 && index != 0
 }
 
 // RecordChange adds a change to those of the command, with its revision and time.

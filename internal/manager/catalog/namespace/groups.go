@@ -35,7 +35,7 @@ func (t *Transaction) ChangeUserGroup(request *pb.ChangeUserGroupRequest) error 
 		}
 	}
 	t.WriteGroup(group)
-	t.RecordChange(changelog.Change{Kind: changelog.TreeExposed, Path: core.RootPath})
+	t.RecordChange(changelog.Change{Kind: changelog.TreeExposed, Path: core.RootPath, Exposure: &changelog.Exposure{Users: request.GetUsers()}})
 	if err != nil || t.Access.IsAdmin {
 		return err
 	}

@@ -259,7 +259,8 @@ func (c *runCloser) settleStagedOutputs(runID uint64, path string) error {
 		return nil
 	}
 	c.settledRuns = append(c.settledRuns, runID)
-	c.RecordChange(changelog.Change{Kind: changelog.TreeExposed, Path: path}) // the files outside outputs are about to become readable
+	// The files outside outputs are about to become readable.
+	c.RecordChange(changelog.Change{Kind: changelog.TreeExposed, Path: path, Exposure: &changelog.Exposure{}})
 	// The owner of a directory above may have closed it to the caller, whose outputs must not stay hidden for that.
 	c.Access = c.NewAccess(nil)
 	defer func() { c.Access = c.NewAccess(c.Caller) }()

@@ -29,7 +29,7 @@ type DeliveryLog struct {
 	mutex     sync.Mutex              // guards the fields below
 	index     map[deliveryRecord]bool // the records of file; nil until the first lookup
 	unwritten map[deliveryRecord]bool // the records that file has refused
-	// startTime is zero if the log has the records of earlier processes. Otherwise a file with an earlier ctime may be an earlier download's.
+	// startTime is zero if the log or labels have the records of earlier processes. Otherwise a file with an earlier ctime may be an earlier download's.
 	startTime time.Time
 	// isDirectoryChanged has, by inode, whether an existing directory had changed since startTime when a download first used it.
 	isDirectoryChanged map[uint64]bool

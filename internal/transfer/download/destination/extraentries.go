@@ -26,6 +26,12 @@ func (t *Tree) CompareState(name string, file exnode.File) (exists, isEqual bool
 	return true, hasTime && (file.Type == exnode.TypeSymlink || stat.Size == file.Size)
 }
 
+// HasRegularFile reports whether name is one.
+func (t *Tree) HasRegularFile(name string) bool {
+	stat, err := t.statEntry(name)
+	return err == nil && hasType(stat, unix.S_IFREG)
+}
+
 // HasChildren reports whether name is a directory with a partial file, or with an entry whose name is not reserved.
 func (t *Tree) HasChildren(name string) bool {
 	children, _ := t.readChildren(name)

@@ -77,7 +77,9 @@ func (t *Tree) KeepIfExtentsMatch(
 		// The bytes that matched may be only in the page cache.
 		err := t.syncWithAttributes(file, final, final.name, node.Attributes)
 		if err == nil && t.options.DeliveryLog != nil {
-			t.recordContent(final, t.summarizeContent(file, node.Size, extents))
+			summary := t.summarizeContent(file, node.Size, extents)
+			setContentLabel(file, name, node.ModTime, summary)
+			t.recordContent(final, summary)
 		}
 		return err
 	})
@@ -92,10 +94,11 @@ func (t *Tree) IsIdentical(ctx context.Context, name string, node exnode.ExNode)
 func (t *Tree) compareFile(ctx context.Context, name string, size int64, extents extentSeq, onMatch func(int64),
 	onIdentical func(entry, *os.File) error,
 ) (isIdentical bool, _ error) {
-	if stat, err := t.statEntry(name); err != nil || !hasType(stat, unix.S_IFREG) || stat.Size != size {
+	stat, err := t.statEntry(name)
+	if err != nil || !hasType(stat, unix.S_IFREG) || stat.Size != size {
 		return false, nil
 	}
-	err := t.withEntry(name, func(final entry) error {
+	err = t.withEntry(name, func(final entry) error {
 		file, err := final.open(os.O_RDONLY, 0)
 		if err != nil {
 			return errDifferent
@@ -103,6 +106,8 @@ func (t *Tree) compareFile(ctx context.Context, name string, size int64, extents
 		defer file.Close()
 		if err := t.compareExtents(ctx, file, extents, onMatch); err != nil {
 			return err
+		} else if compared, err := final.stat(); err == nil && newFileRecord(compared) != newFileRecord(stat) { // it was edited meanwhile
+			return errDifferent
 		}
 		return onIdentical(final, file)
 	})

@@ -2,10 +2,15 @@ package destination
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,10 +28,17 @@ const (
 	outputAttribute = "user.depotfs.output"
 )
 
+// outputLabelName replaces outputAttribute on a file system without extended attributes. It is a directory in the copy, and the name of its
+// one empty subdirectory is the label. So no write of it is torn, and programs that read the output's files see nothing. No upload saves it.
+var outputLabelName = formatPartialPrefix(RootName) + temporarySuffix + "output"
+
 // prepareLabels turns the labels of files and symlinks on for a follower, and for any other download at or below a follower's root.
 func (t *Tree) prepareLabels() {
 	if t.options.DeliveryLog != nil {
-		_ = t.setDirectoryLabel(RootName, followedAttribute, []byte("1"))
+		// Files without labels are an earlier download's only until the first follower, and only where they could have had one.
+		if t.readLabel(RootName, followedAttribute) != nil || errors.Is(t.setDirectoryLabel(RootName, followedAttribute, []byte("1")), errors.ErrUnsupported) {
+			t.options.DeliveryLog.startTime = time.Time{}
+		}
 		t.setsLabels = true
 		return
 	}
@@ -57,6 +69,9 @@ func (t *Tree) readLabel(name, attribute string) []byte {
 }
 
 func (t *Tree) setDirectoryLabel(name, attribute string, label []byte) error {
+	if t.options.AvoidExtendedAttributes {
+		return unix.ENOTSUP
+	}
 	directory, err := t.openDirectory(name)
 	if err != nil {
 		return err
@@ -67,17 +82,44 @@ func (t *Tree) setDirectoryLabel(name, attribute string, label []byte) error {
 
 // GetOutputLabel returns the argument of the last [Tree.SetOutputLabel] of any download for the directory name, or "".
 func (t *Tree) GetOutputLabel(name string) string {
-	return string(t.readLabel(name, outputAttribute))
+	if label := t.readLabel(name, outputAttribute); label != nil {
+		return string(label)
+	}
+	return strings.Join(t.ListSubdirectories(path.Join(name, outputLabelName)), ",")
 }
 
-// SetOutputLabel records that the directory name is the copy of one version of a published output. A read-only one is writable for a moment.
+// SetOutputLabel records that the directory name is the copy of one version of an output. A read-only one is writable for a moment.
 func (t *Tree) SetOutputLabel(name, version string) {
-	if t.GetOutputLabel(name) == version || !errors.Is(t.setDirectoryLabel(name, outputAttribute, []byte(version)), unix.EACCES) {
-		return
+	setLabel := func() error {
+		if err := t.setDirectoryLabel(name, outputAttribute, []byte(version)); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		return t.writeLabelDirectory(name, version)
 	}
-	_ = t.withParent(name, func(directory entry) error {
-		return directory.whileWritable(directory, func() error { return t.setDirectoryLabel(name, outputAttribute, []byte(version)) })
-	})
+	if t.GetOutputLabel(name) != version && errors.Is(setLabel(), unix.EACCES) {
+		_ = t.withParent(name, func(directory entry) error { return directory.whileWritable(directory, setLabel) })
+	}
+}
+
+// writeLabelDirectory keeps the modification time of the directory name.
+func (t *Tree) writeLabelDirectory(name, version string) error {
+	attributes, _ := t.statDirectory(name)
+	labelName := path.Join(name, outputLabelName)
+	err := t.withParent(labelName, func(target entry) error { return target.makeDirectory(fs.ModePerm) })
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return cmp.Or(
+		t.withParent(path.Join(labelName, version), func(target entry) error { return target.makeDirectory(fs.ModePerm) }),
+		t.pruneTree(labelName, RootName, func(child string) bool { return child != version }),
+		t.setAttributes(name, attributes))
+}
+
+// setContentLabel labels file, which has or will get the name.
+func setContentLabel(file *os.File, name string, modTime time.Time, summary contentSummary) {
+	if summary.digest != "" {
+		_ = unix.Fsetxattr(int(file.Fd()), contentAttribute, encodeContentLabel(name, modTime.Unix(), summary), 0)
+	}
 }
 
 func encodeContentLabel(name string, modTimeSeconds int64, summary contentSummary) []byte {

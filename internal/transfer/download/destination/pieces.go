@@ -43,8 +43,8 @@ func (t *Tree) OpenSharedPartial(name, contentKey string, mode fs.FileMode, size
 	}
 	p := &SharedPartial{t.NewPartial(name, contentKey, mode), piece}
 	err := t.withEntry(name, func(final entry) (err error) {
-		key := sha256.Sum256(fmt.Append(nil, piece.Count, " ", contentKey))
-		directory := final.getSibling(fmt.Sprintf("%s%s%.8x", formatPartialPrefix(final.name), piecesSuffix, key))
+		directory := final.getSibling(formatPiecesName(final.name, contentKey, piece.Count))
+		p.absorbPieces(final, directory.name)
 		for attempt := 0; attempt < maxJoinAttempts && p.file == nil && err == nil; attempt++ {
 			if err = p.joinDirectory(directory); p.file == nil && err == nil {
 				err = p.createDirectory(directory, size)
@@ -60,6 +60,34 @@ func (t *Tree) OpenSharedPartial(name, contentKey string, mode fs.FileMode, size
 		p.Close()
 	}
 	return p, p.describeError(err)
+}
+
+func formatPiecesName(finalName, contentKey string, pieceCount int) string {
+	return fmt.Sprintf("%s%s%.8x", formatPartialPrefix(finalName), piecesSuffix, sha256.Sum256(fmt.Append(nil, pieceCount, " ", contentKey)))
+}
+
+// absorbPieces frees the space of the abandoned pieces of the file, except those in the directory ownName. If that is empty,
+// p takes over pieces of its content. A shard that is still writing them without a lock then fails with ErrPartialLost.
+func (p *Partial) absorbPieces(final entry, ownName string) {
+	for _, name := range p.tree.listHiddenNames(p.name, piecesSuffix) {
+		hasContent := false
+		for count := 2; count <= shard.MaxCount && ownName == "" && !hasContent; count++ {
+			hasContent = name == formatPiecesName(final.name, p.contentKey, count)
+		}
+		directory := final.getSibling(name)
+		children, _ := p.tree.readChildren(directory.getName())
+		index := slices.IndexFunc(children, func(child fs.DirEntry) bool { return !strings.Contains(child.Name(), ".") })
+		if index < 0 || ownName != "" && strings.HasPrefix(name, ownName) {
+			continue
+		}
+		pieces := directory.getChild(children[index].Name())
+		if hasContent && p.file == nil && p.takeOver(pieces, final) {
+			p.tree.removeFlatDirectory(directory)
+		} else if file, _ := p.tree.unlinkAbandoned(pieces, unix.LOCK_EX); file != nil {
+			file.Close()
+			p.tree.removeFlatDirectory(directory)
+		}
+	}
 }
 
 // joinDirectory sets p.file if directory has one. Otherwise that has been published, and the markers go.
@@ -80,6 +108,7 @@ func (p *SharedPartial) joinDirectory(directory entry) error {
 		if hidden := directory.getChild(child.Name()); !strings.Contains(child.Name(), ".") {
 			if p.file, err = hidden.open(os.O_RDWR, 0); err == nil {
 				p.hiddenName = hidden.name
+				tryLock(p.file, unix.LOCK_SH)
 			} else if isGone(err) {
 				continue
 			}

@@ -26,9 +26,7 @@ func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
 		return p.describeError(err)
 	}
 	summary := p.tree.summarizeContent(p.file, size, p.Extents)
-	if summary.digest != "" {
-		_ = unix.Fsetxattr(int(p.file.Fd()), contentAttribute, encodeContentLabel(p.name, attributes.ModTime.Unix(), summary), 0)
-	}
+	setContentLabel(p.file, p.name, attributes.ModTime, summary)
 	return p.describeError(p.tree.withEntry(p.name, func(final entry) error {
 		err := p.replaceFinal(final, attributes)
 		if err == nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -20,16 +21,21 @@ func ReplaceDirectory(name, directoryName, newDirectoryName string) (newName str
 	return path.Join(newDirectoryName, relativeName), err == nil && filepath.IsLocal(relativeName)
 }
 
-// RetireEntry renames name to an unused NAME.~replaced-VERSION~, and returns that. No file in it may be open. The root
-// cannot be renamed and may hold anything, so its recorded entries move into a subdirectory .~replaced-VERSION~.
-func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName string, _ error) {
+// FormatRetiredName returns the first name that RetireEntry tries.
+func FormatRetiredName(name string, version exnode.Version) string {
 	const maxStemLength = 255 - len(".~replaced-18446744073709551615~")
 	directory, stem := path.Split(name)
 	if name == RootName {
 		stem = ""
 	}
+	return fmt.Sprintf("%s%s.~replaced-%d~", directory, stem[:min(len(stem), maxStemLength)], version)
+}
+
+// RetireEntry renames name to an unused NAME.~replaced-VERSION~, and returns that. No file in it may be open. The root
+// cannot be renamed and may hold anything, so its recorded entries move into a subdirectory .~replaced-VERSION~.
+func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName string, _ error) {
 	for ; formerName == "" || t.HasEntry(formerName); version++ {
-		formerName = fmt.Sprintf("%s%s.~replaced-%d~", directory, stem[:min(len(stem), maxStemLength)], version)
+		formerName = FormatRetiredName(name, version)
 	}
 	if name != RootName {
 		return formerName, t.MoveEntry(name, formerName)
@@ -84,6 +90,6 @@ func (t *Tree) pruneUnchanged(top string, isSelected func(string) bool) error {
 	t.RemoveOrphanedPartials(top, nil)
 	return t.pruneTree(top, RootName, func(child string) bool {
 		name := path.Join(top, child)
-		return t.HasEntry(name) && isSelected(child) && !t.HasUserFile(name)
+		return t.HasEntry(name) && (strings.Contains(child, outputLabelName) || isSelected(child) && !t.HasUserFile(name))
 	})
 }

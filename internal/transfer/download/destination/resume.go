@@ -97,7 +97,9 @@ func (p *Partial) takeOver(abandoned, final entry) bool {
 }
 
 // HasLeftovers reports whether Resume will open the file, because earlier downloads have left something of it.
-func (p *Partial) HasLeftovers() bool { return len(p.tree.listHiddenNames(p.name, partialKind)) > 0 }
+func (p *Partial) HasLeftovers() bool {
+	return len(p.tree.listHiddenNames(p.name, partialKind))+len(p.tree.listHiddenNames(p.name, piecesSuffix)) > 0
+}
 
 // Resume must precede any write. It opens what earlier downloads left of the file, and removes their other partial files.
 func (p *Partial) Resume() error {
@@ -106,6 +108,7 @@ func (p *Partial) Resume() error {
 		return err
 	}
 	return p.tree.withEntry(p.name, func(final entry) error {
+		p.absorbPieces(final, "")
 		names := p.tree.listHiddenNames(p.name, partialKind)
 		sizes, contentPrefix := map[string]int64{}, formatContentPrefix(final.name, p.contentKey)
 		for _, name := range names {
@@ -137,7 +140,7 @@ func (p *Partial) Restart() *Partial {
 
 // absorbPartial unlinks an abandoned partial file, and resumes from it if it is the longest so far.
 func (p *Partial) absorbPartial(other entry) {
-	file, size := p.tree.unlinkAbandoned(other)
+	file, size := p.tree.unlinkAbandoned(other, unix.LOCK_SH)
 	if file == nil || p.size > 0 || size <= p.resumedSize {
 		file.Close()
 		return
@@ -146,14 +149,14 @@ func (p *Partial) absorbPartial(other entry) {
 	p.resumed, p.resumedSize = file, size
 }
 
-// unlinkAbandoned returns the open partial file and its size. It leaves one that is in use or unreadable, and then returns nil.
-func (t *Tree) unlinkAbandoned(partial entry) (_ *os.File, size int64) {
+// unlinkAbandoned returns the open partial file and its size. It leaves one that is unreadable, or refuses a lock of lockType, and then returns nil.
+func (t *Tree) unlinkAbandoned(partial entry, lockType int) (_ *os.File, size int64) {
 	file, err := partial.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, 0
 	}
 	stat, isCurrent := partial.refersTo(file)
-	if !isCurrent || !tryLock(file, unix.LOCK_SH) {
+	if !isCurrent || !tryLock(file, lockType) {
 		file.Close()
 		return nil, 0
 	}
@@ -251,7 +254,7 @@ func (t *Tree) removeHidden(name string) {
 		case piecesSuffix:
 			t.removeFlatDirectory(hidden)
 		case partialKind:
-			file, _ := t.unlinkAbandoned(hidden)
+			file, _ := t.unlinkAbandoned(hidden, unix.LOCK_SH)
 			file.Close()
 		}
 		return nil

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,8 +14,8 @@ import (
 )
 
 // ShardLog is a hidden directory in the root, which exists while shards are filling the tree. It has an empty
-// file INDEX-of-COUNT.VERSION for each shard that has delivered its share of a version of the source, and one with
-// begunPrefix for each that has begun. One goroutine uses it.
+// file INDEX-of-COUNT.VERSION for each shard that has delivered its share of a version of the source, and a file
+// begun-INDEX-of-COUNT.REVISION for each start of a shard. One goroutine uses it.
 type ShardLog struct {
 	tree      *Tree
 	directory entry
@@ -42,8 +43,8 @@ func (t *Tree) OpenShardLog(transferKey string, own shard.Shard) *ShardLog {
 	return l
 }
 
-// Create makes the log exist. A shard calls it when it finds that the copy at rootName lacks something.
-func (l *ShardLog) Create(rootName string) error {
+// Create makes the log exist. A shard calls it when it finds that the copy at rootName lacks something of the source at revision.
+func (l *ShardLog) Create(rootName string, revision exnode.Version) error {
 	if l.isCreated {
 		return nil
 	}
@@ -54,8 +55,20 @@ func (l *ShardLog) Create(rootName string) error {
 	} else if err == nil && isNewCopy {
 		_ = l.directory.getChild(newCopyName).createMarker() // without either marker, another shard only does more work
 	}
-	_ = l.directory.getChild(begunPrefix + formatShardPrefix(l.shard)).createMarker()
+	_ = l.directory.getChild(fmt.Sprintf("%s%s%d", begunPrefix, formatShardPrefix(l.shard), revision)).createMarker()
 	return nil
+}
+
+// GetFirstRevision returns the lowest revision that any shard has passed to Create, other than zero.
+func (l *ShardLog) GetFirstRevision() (first exnode.Version) {
+	children, _ := l.tree.readChildren(l.directory.name) // there is usually no log
+	for _, child := range children {
+		prefix, text, _ := strings.Cut(child.Name(), ".")
+		if revision, _ := strconv.ParseUint(text, 10, 64); strings.HasPrefix(prefix, begunPrefix) && revision != 0 {
+			first = min(cmp.Or(first, exnode.Version(revision)), exnode.Version(revision))
+		}
+	}
+	return first
 }
 
 // hasFileAt reports whether anything but a directory is at or below name.

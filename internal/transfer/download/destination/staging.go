@@ -98,6 +98,12 @@ func (t *Tree) LinkFrom(source *Tree, sourceName, name string) {
 	})
 }
 
+// HasEditedLink reports whether name shares its content with another name, through which the user has changed it since its download.
+func (t *Tree) HasEditedLink(name string) bool {
+	stat, err := t.statEntry(name)
+	return err == nil && stat.Nlink > 1 && t.HasUserFile(name)
+}
+
 // DiscardStaging deletes the staging directory of name, if there is one.
 func (t *Tree) DiscardStaging(name string) error { return t.removeTree(t.getStagingName(name)) }
 

@@ -55,6 +55,8 @@ type Options struct {
 	Owner string
 	// DeliveryLog, if set, records the files that the tree writes or keeps. Replacing a directory requires it.
 	DeliveryLog *DeliveryLog
+	// AvoidExtendedAttributes lets a test treat directories as on a file system that has none.
+	AvoidExtendedAttributes bool
 	// OnWarning is told, once for each kind, what the destination did not allow.
 	OnWarning func(message string)
 }
