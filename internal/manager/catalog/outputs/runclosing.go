@@ -167,7 +167,9 @@ func (c *runCloser) endContinuedRun(id pending.MarkID, record *pb.MarkRecord) (i
 	}
 	theirs := UploadRun{upload: run.upload, record: &pb.RunRecord{Id: record.GetRunId()}}
 	uploads := c.listRunUploads(theirs, func(pending.Upload) bool { return true })
-	if slices.ContainsFunc(uploads, func(other pending.Upload) bool { return !other.Interrupted || other.LastHeartbeat > run.upload.OpenedAt }) {
+	if slices.ContainsFunc(uploads, func(other pending.Upload) bool {
+		return !other.Interrupted || other.LastHeartbeat > run.upload.OpenedAt
+	}) {
 		return false, nil
 	}
 	for _, other := range uploads {
