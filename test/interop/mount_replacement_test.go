@@ -4,6 +4,7 @@ package interop
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -35,6 +37,39 @@ func TestMountDistinguishesReplacements(t *testing.T) {
 			require.True(t, bytes.Equal(original, content), name)
 			require.NoError(t, file.Close())
 		}
+	})
+	t.Run("small file that both caches have dropped", func(t *testing.T) {
+		user := cluster.ForTest(t)
+		user.MustRun("put", source+"/small", "/run/evicted")
+		file, err := os.Open(mount.directory + "/evicted")
+		require.NoError(t, err)
+		defer file.Close()
+		user.MustRun("put", source+"/replacement", "/run/evicted")
+		user.Command("put", "-", "/run/flood", "--replicas", "1").WithStdin(bytes.NewReader(make([]byte, 200<<20))).Run().RequireExitCode(0)
+		_, err = os.ReadFile(mount.directory + "/flood")
+		require.NoError(t, err)
+		require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		content, err := io.ReadAll(file)
+		require.NoError(t, err)
+		require.Equal(t, originals["small"], content)
+	})
+	t.Run("replacement between lookup and open", func(t *testing.T) {
+		user := cluster.ForTest(t)
+		user.MustRun("put", source+"/large", "/run/raced")
+		descriptor, err := unix.Open(mount.directory+"/raced", unix.O_PATH|unix.O_CLOEXEC, 0)
+		require.NoError(t, err)
+		defer unix.Close(descriptor)
+		user.MustRun("put", source+"/small", "/run/raced")
+		_, err = os.ReadFile(fmt.Sprint("/proc/self/fd/", descriptor))
+		require.ErrorIs(t, err, unix.ESTALE, "only that makes the kernel look a path up again")
+		harness.RequireFileContent(t, mount.directory+"/raced", originals["small"])
+	})
+	t.Run("kept version", func(t *testing.T) {
+		cluster.ForTest(t).MustRun("put", source+"/first", "/run/kept/.first.~41~")
+		entries, err := os.ReadDir(mount.directory + "/kept")
+		require.NoError(t, err)
+		require.Empty(t, entries)
+		require.NoError(t, sampledata.CompareContents(source+"/first", mount.directory+"/kept/.first.~41~"))
 	})
 	t.Run("ctime", func(t *testing.T) {
 		startTime := time.Now()

@@ -56,6 +56,7 @@ func TestAPI(t *testing.T) {
 		"refused-empty-put":  testRefusedEmptyPutGetsContinue,
 		"open-run":           testOnlyPublishedOutputsOfAnOpenRunCanBeRead,
 		"outputs":            testWriteInsideAnOutputMakesItAnOrdinaryDirectory,
+		"output-listing":     testPageShowsOneVersionOfAnOutput,
 		"overwrites":         testReadsDuringOverwrites,
 		"response-fields":    testResponseFields,
 		"sizes":              testSizes,

@@ -1,10 +1,15 @@
 package s3
 
 import (
+	"fmt"
 	"io/fs"
 	"net/url"
+	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/client"
@@ -72,5 +77,33 @@ func testOnlyPublishedOutputsOfAnOpenRunCanBeRead(t *testing.T, f fixture) {
 	c.requireKeys("", "analysis/zarr.json", unfinished[0], unfinished[1], unfinished[2], "plt1/header", unfinished[3])
 	for _, key := range unfinished {
 		c.requireContent(key, "")
+	}
+}
+
+// With a directory for each file, a page of keys takes more than one page of the catalog.
+func testPageShowsOneVersionOfAnOutput(t *testing.T, f fixture) {
+	const fileCount = 100
+	sources := []string{t.TempDir(), t.TempDir()}
+	for version, source := range sources {
+		for index := range fileCount {
+			harness.WriteRandomFile(t, fmt.Sprintf("%s/%03d/0", source, index), 0)
+			require.NoError(t, os.WriteFile(fmt.Sprintf("%s/%03d/0", source, index), []byte("ab")[:1+version], 0o644))
+		}
+	}
+	f.cli.MustRun("put", "--atomic", sources[0], "/"+f.plain.bucket+"/plt")
+	var isDone atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isDone.Store(true)
+	for range 3 {
+		readers.Go(func() {
+			for !isDone.Load() {
+				objects := f.plain.listPage(fmt.Sprint("max-keys=", fileCount)).Contents
+				assert.Equal(t, objects[0].ETag, objects[len(objects)-1].ETag)
+			}
+		})
+	}
+	for index := range 5 {
+		f.cli.MustRun("put", "--atomic", sources[(index+1)%2], "/"+f.plain.bucket+"/plt")
 	}
 }

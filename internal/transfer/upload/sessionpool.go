@@ -27,11 +27,18 @@ type sessionPool struct {
 }
 
 type sharedSession struct {
-	policy     string
-	getSession func() (*session.Session, error) // opens it once
-	busyPaths  map[string]bool
-	hasFailed  bool // a failed file may have left extents and a reservation behind
-	idleTimer  *time.Timer
+	policy    string
+	opened    chan struct{} // closed once session and openErr are final
+	session   *session.Session
+	openErr   error
+	busyPaths map[string]bool
+	hasFailed bool // a failed file may have left extents and a reservation behind
+	idleTimer *time.Timer
+}
+
+func (s *sharedSession) getSession() (*session.Session, error) {
+	<-s.opened
+	return s.session, s.openErr
 }
 
 // withSession calls writeFile with a session in which no other caller is writing path.
@@ -42,10 +49,8 @@ func (p *sessionPool) withSession(options session.Options, path string, writeFil
 	if connect.CodeOf(err) == connect.CodeUnavailable && time.Now().Before(deadline) { // the timeout was that of an earlier caller
 		p.release(shared, path, true)
 		shared = p.acquire(options, path)
-		opened := make(chan struct{})
-		go func() { defer close(opened); _, _ = shared.getSession() }()
 		select {
-		case <-opened:
+		case <-shared.opened:
 			s, err = shared.getSession()
 		case <-time.After(time.Until(deadline)):
 		}
@@ -68,10 +73,11 @@ func (p *sessionPool) acquire(options session.Options, path string) *sharedSessi
 			return shared
 		}
 	}
-	shared := &sharedSession{
-		policy: policy, busyPaths: map[string]bool{path: true},
-		getSession: sync.OnceValues(func() (*session.Session, error) { return session.Open(p.ctx, p.cluster, options) }),
-	}
+	shared := &sharedSession{policy: policy, busyPaths: map[string]bool{path: true}, opened: make(chan struct{})}
+	go func() {
+		defer close(shared.opened)
+		shared.session, shared.openErr = session.Open(p.ctx, p.cluster, options)
+	}()
 	p.sessions = append(p.sessions, shared)
 	p.open.Add(1)
 	return shared
