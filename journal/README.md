@@ -79,7 +79,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 
 | Decision | Entries |
 |---|---|
-| List what is unfinished, and know no data format | [readers in place](readers-in-place.md) |
+| List what is unfinished, and know no data format | [readers in place](readers-in-place.md), [what a listing promises](what-a-listing-promises.md) |
 | Cache names under leases, and bytes by content | [mount](mount.md), [read leases](read-leases.md), [read cache](read-cache.md), [large files in front ends](large-files-in-front-ends.md) |
 | Keep the S3 gateway stateless | [s3 gateway](s3-gateway.md) |
 | Serve Python through an agent, and publish only on a clean close | [python agent](python-agent.md), [python close and trees](python-close-and-trees.md) |

@@ -73,7 +73,12 @@ func testOnlyPublishedOutputsOfAnOpenRunCanBeRead(t *testing.T, f fixture) {
 	c.mustSend("PUT", "analysis/zarr.json", "{}")
 	c.requireContent("analysis/zarr.json", "{}")
 
+	saved, err := f.client.Stat(t.Context(), root+"/"+unfinished[0])
+	require.NoError(t, err)
 	f.cli.MustRun("put", source, root)
+	revealed, err := f.client.StatInPlace(t.Context(), saved.Path)
+	require.NoError(t, err)
+	require.Greater(t, revealed.GetChangeTime(), saved.GetChangeTime(), "an incremental backup must try the file again")
 	c.requireKeys("", "analysis/zarr.json", unfinished[0], unfinished[1], unfinished[2], "plt1/header", unfinished[3])
 	for _, key := range unfinished {
 		c.requireContent(key, "")

@@ -3027,13 +3027,14 @@ type DirectoryRecord struct {
 	NameChangeTimeUnixNanos int64                  `protobuf:"fixed64,20,opt,name=name_change_time_unix_nanos,json=nameChangeTimeUnixNanos,proto3" json:"name_change_time_unix_nanos,omitempty"` // as in Tree
 	Guard                   string                 `protobuf:"bytes,50,opt,name=guard,proto3" json:"guard,omitempty"`                                                                            // "OWNER:GROUP:CLASS" if the directory's mode lets some users not list it; see guards.go
 	GuardedTotals           []*GuardedTotals       `protobuf:"bytes,51,rep,name=guarded_totals,json=guardedTotals,proto3" json:"guarded_totals,omitempty"`
-	HasTooManyGuards        bool                   `protobuf:"varint,52,opt,name=has_too_many_guards,json=hasTooManyGuards,proto3" json:"has_too_many_guards,omitempty"`   // guarded_totals is empty, and its elements are rows instead
-	IsPublishedOutput       bool                   `protobuf:"varint,100,opt,name=is_published_output,json=isPublishedOutput,proto3" json:"is_published_output,omitempty"` // as in its entry, which loses that state when a name below it changes
-	HasNoOnlyCopy           bool                   `protobuf:"varint,101,opt,name=has_no_only_copy,json=hasNoOnlyCopy,proto3" json:"has_no_only_copy,omitempty"`           // no entry below it has ever had a receipt; unset before format 5
-	ProtectionHash          uint64                 `protobuf:"fixed64,180,opt,name=protection_hash,json=protectionHash,proto3" json:"protection_hash,omitempty"`           // see protectionsums.go; unset before format 5
-	ProtectionSum           uint64                 `protobuf:"fixed64,181,opt,name=protection_sum,json=protectionSum,proto3" json:"protection_sum,omitempty"`              // of the descendants' protection_hash
-	ReadDay                 uint32                 `protobuf:"varint,320,opt,name=read_day,json=readDay,proto3" json:"read_day,omitempty"`                                 // the last on which a child was read, since 1970
-	TreeReadDay             uint32                 `protobuf:"varint,321,opt,name=tree_read_day,json=treeReadDay,proto3" json:"tree_read_day,omitempty"`                   // the last on which a descendant was read or got its path
+	HasTooManyGuards        bool                   `protobuf:"varint,52,opt,name=has_too_many_guards,json=hasTooManyGuards,proto3" json:"has_too_many_guards,omitempty"`            // guarded_totals is empty, and its elements are rows instead
+	IsPublishedOutput       bool                   `protobuf:"varint,100,opt,name=is_published_output,json=isPublishedOutput,proto3" json:"is_published_output,omitempty"`          // as in its entry, which loses that state when a name below it changes
+	HasNoOnlyCopy           bool                   `protobuf:"varint,101,opt,name=has_no_only_copy,json=hasNoOnlyCopy,proto3" json:"has_no_only_copy,omitempty"`                    // no entry below it has ever had a receipt; unset before format 5
+	ProtectionHash          uint64                 `protobuf:"fixed64,180,opt,name=protection_hash,json=protectionHash,proto3" json:"protection_hash,omitempty"`                    // see protectionsums.go; unset before format 5
+	ProtectionSum           uint64                 `protobuf:"fixed64,181,opt,name=protection_sum,json=protectionSum,proto3" json:"protection_sum,omitempty"`                       // of the descendants' protection_hash
+	RevealTimeUnixNanos     int64                  `protobuf:"fixed64,600,opt,name=reveal_time_unix_nanos,json=revealTimeUnixNanos,proto3" json:"reveal_time_unix_nanos,omitempty"` // when saved files in it last stopped being placeholders; unset before format 6
+	ReadDay                 uint32                 `protobuf:"varint,320,opt,name=read_day,json=readDay,proto3" json:"read_day,omitempty"`                                          // the last on which a child was read, since 1970
+	TreeReadDay             uint32                 `protobuf:"varint,321,opt,name=tree_read_day,json=treeReadDay,proto3" json:"tree_read_day,omitempty"`                            // the last on which a descendant was read or got its path
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -3190,6 +3191,13 @@ func (x *DirectoryRecord) GetProtectionHash() uint64 {
 func (x *DirectoryRecord) GetProtectionSum() uint64 {
 	if x != nil {
 		return x.ProtectionSum
+	}
+	return 0
+}
+
+func (x *DirectoryRecord) GetRevealTimeUnixNanos() int64 {
+	if x != nil {
+		return x.RevealTimeUnixNanos
 	}
 	return 0
 }
@@ -5474,7 +5482,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x1daccess_change_time_unix_nanos\x18\x15 \x01(\x10R\x19accessChangeTimeUnixNanos\x122\n" +
 	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\x120\n" +
 	"\x06output\x18d \x01(\v2\x18.depotfs.v1.OutputRecordR\x06output\x12\"\n" +
-	"\rrun_upload_id\x18e \x01(\x04R\vrunUploadId\"\x9b\x06\n" +
+	"\rrun_upload_id\x18e \x01(\x04R\vrunUploadId\"\xd1\x06\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -5494,7 +5502,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x13is_published_output\x18d \x01(\bR\x11isPublishedOutput\x12'\n" +
 	"\x10has_no_only_copy\x18e \x01(\bR\rhasNoOnlyCopy\x12(\n" +
 	"\x0fprotection_hash\x18\xb4\x01 \x01(\x06R\x0eprotectionHash\x12&\n" +
-	"\x0eprotection_sum\x18\xb5\x01 \x01(\x06R\rprotectionSum\x12\x1a\n" +
+	"\x0eprotection_sum\x18\xb5\x01 \x01(\x06R\rprotectionSum\x124\n" +
+	"\x16reveal_time_unix_nanos\x18\xd8\x04 \x01(\x10R\x13revealTimeUnixNanos\x12\x1a\n" +
 	"\bread_day\x18\xc0\x02 \x01(\rR\areadDay\x12#\n" +
 	"\rtree_read_day\x18\xc1\x02 \x01(\rR\vtreeReadDay\"\x91\x01\n" +
 	"\rGuardedTotals\x12\x16\n" +

@@ -24,6 +24,7 @@ type Directory struct {
 	hasSpilledMarks bool            // summary.marks is incomplete; see markcounts.go
 
 	NameChangeTime int64 // as in [pb.Tree]
+	RevealTime     int64 // as in [pb.DirectoryRecord]
 
 	IsPublishedOutput, HasNoOnlyCopy bool // as in [pb.DirectoryRecord]
 
@@ -55,7 +56,7 @@ func DecodeDirectory(suffix, value []byte) (*Directory, error) {
 		Version: core.Revision(record.GetVersion()), LastRemoval: core.Revision(record.GetLastRemoval()), LastMove: core.Revision(record.GetLastMove()),
 		MaxPathLength: int(record.GetMaxPathLength()), Summary: decodeSummary(record.GetSummary()), hasSpilledMarks: record.GetHasSpilledMarks(),
 		Parent: core.DirectoryID(record.GetParentId()), Name: string(record.GetName()), FirstSortName: string(record.GetFirstSortName()),
-		NameChangeTime:    record.GetNameChangeTimeUnixNanos(),
+		NameChangeTime: record.GetNameChangeTimeUnixNanos(), RevealTime: record.GetRevealTimeUnixNanos(),
 		IsPublishedOutput: record.GetIsPublishedOutput(), HasNoOnlyCopy: record.GetHasNoOnlyCopy(),
 		Guard: record.GetGuard(), Guarded: decodeGuardedTotals(record.GetGuardedTotals()), HasTooManyGuards: record.GetHasTooManyGuards(),
 		ProtectionHash: record.GetProtectionHash(), ProtectionSum: record.GetProtectionSum(),
@@ -73,7 +74,7 @@ func (d *Directory) encodeRecord() *pb.DirectoryRecord {
 		MaxPathLength: uint32(d.MaxPathLength), Summary: d.Summary.Encode(), HasSpilledMarks: d.hasSpilledMarks,
 		ParentId: uint64(d.Parent), Name: []byte(d.Name), FirstSortName: []byte(d.FirstSortName), NameChangeTimeUnixNanos: d.NameChangeTime,
 		Guard: d.Guard, GuardedTotals: d.Guarded.encode(), HasTooManyGuards: d.HasTooManyGuards,
-		IsPublishedOutput: d.IsPublishedOutput, HasNoOnlyCopy: d.HasNoOnlyCopy,
+		IsPublishedOutput: d.IsPublishedOutput, HasNoOnlyCopy: d.HasNoOnlyCopy, RevealTimeUnixNanos: d.RevealTime,
 		ProtectionHash: d.ProtectionHash, ProtectionSum: d.ProtectionSum, ReadDay: uint32(d.ReadDay), TreeReadDay: uint32(d.TreeReadDay),
 	}
 	for _, upload := range d.DirectMarks {

@@ -36,6 +36,13 @@ func (e Entry) isUnsaved() bool { return e.IsFile() && e.Content == 0 }
 // that includes any unused name that [exnode.HasMarkerName] accepts, and the paths of [exnode.File.IsUnknownName].
 func (a *Access) RequireEntryInPlace(path string) (Entry, error) {
 	entry, lookupErr := a.RequireEntry(path)
+	if lookupErr == nil && entry.IsFile() {
+		directory, err := a.getCachingReader().GetDirectory(entry.Parent)
+		if err != nil {
+			return Entry{}, err
+		}
+		entry.AccessChangeTimeUnixNanos = max(entry.AccessChangeTimeUnixNanos, directory.RevealTime)
+	}
 	parentPath, name := core.SplitPath("/" + strings.TrimPrefix(path, "/"))
 	if connect.CodeOf(lookupErr) != connect.CodeNotFound && (lookupErr != nil || name != exnode.UnfinishedMarkerName) {
 		return entry, lookupErr
@@ -137,12 +144,13 @@ func (r *Reader) mayReplace(user string, entry Entry) (bool, error) {
 // unsavedEntries merges the unfinished marker and the missing names of one directory into a walk of its children.
 // The zero value has none.
 type unsavedEntries struct {
-	reader    *Reader
-	directory Entry
-	isMarked  bool
-	names     []string // read and not yet passed, in order
-	nextName  string   // the first that has not been read
-	hasMore   bool
+	reader     *Reader
+	directory  Entry
+	isMarked   bool
+	revealTime int64    // of the directory
+	names      []string // read and not yet passed, in order
+	nextName   string   // the first that has not been read
+	hasMore    bool
 }
 
 func (w treeWalker) openUnsavedEntries(directory Entry) (*unsavedEntries, error) {
@@ -155,7 +163,7 @@ func (w treeWalker) openUnsavedEntries(directory Entry) (*unsavedEntries, error)
 	}
 	prefix, isMarked := directory.SortKey(), len(record.DirectMarks) > 0
 	firstName := max(prefix, w.Start)[len(prefix):]
-	return &unsavedEntries{reader: w.reader, directory: directory, isMarked: isMarked, nextName: firstName, hasMore: isMarked}, nil
+	return &unsavedEntries{reader: w.reader, directory: directory, isMarked: isMarked, revealTime: record.RevealTime, nextName: firstName, hasMore: isMarked}, nil
 }
 
 func (u *unsavedEntries) readBatch() error {

@@ -89,7 +89,9 @@ func (w treeWalker) visitChildren(directory Entry, unsaved *unsavedEntries) (boo
 		if err != nil {
 			return false, rowstore.WrapError(err)
 		}
-		child = child.PlaceBelow(directory)
+		if child = child.PlaceBelow(directory); child.IsFile() {
+			child.AccessChangeTimeUnixNanos = max(child.AccessChangeTimeUnixNanos, unsaved.revealTime)
+		}
 		if unsaved.hides(child) {
 			isValid = w.iterator.Next()
 			continue

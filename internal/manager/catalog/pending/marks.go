@@ -173,11 +173,28 @@ func (t *Transaction) ClearMark(id core.DirectoryID, upload core.UploadID) error
 	}
 	if index, isMarked := slices.BinarySearch(directory.DirectMarks, upload); isMarked {
 		directory.DirectMarks = slices.Delete(directory.DirectMarks, index, index+1)
-		err := t.deleteMissingNames(MarkID{upload, id})
+		err := cmp.Or(t.recordReveal(MarkID{upload, id}), t.deleteMissingNames(MarkID{upload, id}))
 		t.DeleteRow(EncodeMarkKey(upload, id))
 		return cmp.Or(err, t.countMark(id, upload, -1))
 	}
 	return nil
+}
+
+// recordReveal precedes the closing or clearing of a mark. If that may have made placeholders
+// of saved files, their change time advances, so that an incremental backup tries them again.
+func (t *Transaction) recordReveal(id MarkID) error {
+	if t.PredatesFormat(6) {
+		return nil
+	}
+	record, err := t.EditMark(id)
+	if err != nil || record.GetRunId() == 0 && !record.GetIsFromAttempt() && record.GetMissingCount() == 0 {
+		return err
+	}
+	directory, err := t.EditDirectory(id.Directory)
+	if err == nil {
+		directory.RevealTime = max(directory.RevealTime, t.ProposeTime)
+	}
+	return err
 }
 
 func (t *Transaction) countMark(id core.DirectoryID, upload core.UploadID, count int64) error {
@@ -259,6 +276,11 @@ func (t *Transaction) CloseMarks(upload core.UploadID, closesRun bool) error {
 		record, err := t.EditMark(MarkID{upload, directory})
 		if err != nil {
 			return err
+		}
+		if closesRun {
+			if err := t.recordReveal(MarkID{upload, directory}); err != nil {
+				return err
+			}
 		}
 		if closesRun || record.GetRunId() == 0 {
 			record.IsClosed, record.RunId = true, 0
