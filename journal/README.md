@@ -97,6 +97,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | How are sites emulated? | [local cluster](local-cluster.md), [many host benchmark](many-host-benchmark.md) |
 | Do the promises hold? | [fault run](fault-run.md), [promise check](promise-check.md), [check of rules and tasks](check-of-rules-and-tasks.md), [check of accounts and rates](check-of-accounts-and-rates.md), [last check](last-check.md) |
 | Why is the source not smaller? | [code size](code-size.md), [data path](size-of-the-data-path.md), [downloads](size-of-the-download-code.md), [front ends](size-of-the-front-ends.md), [managers](size-of-managers-and-nodes.md) |
+| Which version does a local copy have? | [version of a local copy](version-of-a-local-copy.md) |
 | Do upgrades keep everything? | [upgrades](upgrades.md) |
 | Why did tests fail, or take long? | [intermittent tests](intermittent-tests.md), [test suite time](test-suite-time.md) |
 | What is open? | [open leads](open-leads.md), [suspected bugs](suspected-bugs.md), [exceptions](exceptions.md) |

@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -12,9 +13,13 @@ import (
 )
 
 func (s session) tryShard(index, count uint32) (publisher, error) {
+	return s.tryShardOf("source", index, count)
+}
+
+func (s session) tryShardOf(sourceID string, index, count uint32) (publisher, error) {
 	response, err := s.OpenUpload(s.ctx, &pb.OpenUploadRequest{
 		Root: []byte("/run"), Source: fmt.Append(nil, index, count), Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true,
-		Shard: &pb.Shard{Index: index, Count: count},
+		Shard: &pb.Shard{Index: index, Count: count, SourceId: []byte(sourceID)},
 	}, 1<<40)
 	s.token = response.GetToken()
 	return publisher{session: s, opened: response, afterStep: func() {}}, err
@@ -130,4 +135,40 @@ func TestShardAwaitsNoneThatAnotherUploadHasEnded(t *testing.T) {
 	closeUpload(&pb.CloseUploadRequest{Token: s.startDeclaredTree("/run", "plain", "").token, Completed: true})
 	require.Equal(t, connect.CodeAborted, connect.CodeOf(first.sendHeartbeat(false)))
 	require.Empty(t, last.requireShardEnd(pb.ShardState_SHARD_STATE_LAST, nil).GetUnsavedIndexes())
+}
+
+func TestShardAwaitsNoneWhoseSavedShareHasExpired(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	first, _ := s.startShard(0, 2), s.startShard(1, 2)
+	first.requireShardEnd(pb.ShardState_SHARD_STATE_SHARE_SAVED, nil)
+	s.AdvanceTime(30 * 24 * time.Hour)
+	require.Equal(t, connect.CodeAborted, connect.CodeOf(first.sendHeartbeat(false)))
+	require.Empty(t, s.startShard(1, 2).requireShardEnd(pb.ShardState_SHARD_STATE_LAST, nil).GetUnsavedIndexes())
+}
+
+func TestSavedShareOutlastsASlowShard(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	first, slow := s.startShard(0, 2), s.startShard(1, 2)
+	first.requireShardEnd(pb.ShardState_SHARD_STATE_SHARE_SAVED, nil)
+	s.AdvanceTime(s.GetView().Settings().RepairWindow*6 - time.Second)
+	require.NoError(t, slow.sendHeartbeat(false))
+	s.AdvanceTime(2 * time.Second)
+	require.NoError(t, first.sendHeartbeat(false))
+}
+
+func TestShardFailsIfAnotherSourceHasTakenOverASavedShare(t *testing.T) {
+	t.Parallel()
+	for sourceID, isRejected := range map[string]bool{"source": false, "other": true} {
+		s := startSession(t)
+		last := s.startShard(1, 2)
+		s.startShard(0, 2).requireShardEnd(pb.ShardState_SHARD_STATE_SHARE_SAVED, nil)
+		_, err := s.tryShardOf(sourceID, 0, 2)
+		require.NoError(t, err)
+		request := &pb.FinishRunRequest{Token: last.token, ShardEnd: &pb.ShardEnd{}}
+		_, err = s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_FinishRun{FinishRun: request}})
+		require.Equal(t, isRejected, connect.CodeOf(err) == connect.CodeAborted, err)
+		require.Equal(t, isRejected, err != nil, err)
+	}
 }

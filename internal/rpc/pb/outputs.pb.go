@@ -1635,17 +1635,19 @@ func (x *DropSearch) GetOutputPath() []byte {
 // transfer have the same owner, root, kind, selection and count, and the same attempt if they have a run. They write one
 // staging directory. The upload of a shard that has saved its share stays interrupted until the last one ends them all.
 type Shard struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // from 0
-	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // from 0
+	Count    uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	SourceId []byte                 `protobuf:"bytes,620,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"` // a digest of the local paths
 	// Only the catalog sets these.
 	StagingVersion uint64 `protobuf:"varint,3,opt,name=staging_version,json=stagingVersion,proto3" json:"staging_version,omitempty"` // names the staging directories of shards without a run
 	HasSavedShare  bool   `protobuf:"varint,4,opt,name=has_saved_share,json=hasSavedShare,proto3" json:"has_saved_share,omitempty"`
 	// The root had content before the first shard, or another upload has completed it since. A shard without an upload may then
 	// have succeeded already, so none is awaited.
-	IsUpdate      bool `protobuf:"varint,370,opt,name=is_update,json=isUpdate,proto3" json:"is_update,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUpdate         bool   `protobuf:"varint,370,opt,name=is_update,json=isUpdate,proto3" json:"is_update,omitempty"`
+	ReplacedSourceId []byte `protobuf:"bytes,621,opt,name=replaced_source_id,json=replacedSourceId,proto3" json:"replaced_source_id,omitempty"` // of a saved share that this upload has resumed with another source
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -1692,6 +1694,13 @@ func (x *Shard) GetCount() uint32 {
 	return 0
 }
 
+func (x *Shard) GetSourceId() []byte {
+	if x != nil {
+		return x.SourceId
+	}
+	return nil
+}
+
 func (x *Shard) GetStagingVersion() uint64 {
 	if x != nil {
 		return x.StagingVersion
@@ -1711,6 +1720,13 @@ func (x *Shard) GetIsUpdate() bool {
 		return x.IsUpdate
 	}
 	return false
+}
+
+func (x *Shard) GetReplacedSourceId() []byte {
+	if x != nil {
+		return x.ReplacedSourceId
+	}
+	return nil
 }
 
 // Piece states that a shard's pending file has all of its share of one version of the source.
@@ -2152,13 +2168,15 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12!\n" +
 	"\fdropped_path\x18\x03 \x01(\fR\vdroppedPath\x12\x1f\n" +
 	"\voutput_path\x18\x04 \x01(\fR\n" +
-	"outputPath\"\xa2\x01\n" +
+	"outputPath\"\xef\x01\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\x12'\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1c\n" +
+	"\tsource_id\x18\xec\x04 \x01(\fR\bsourceId\x12'\n" +
 	"\x0fstaging_version\x18\x03 \x01(\x04R\x0estagingVersion\x12&\n" +
 	"\x0fhas_saved_share\x18\x04 \x01(\bR\rhasSavedShare\x12\x1c\n" +
-	"\tis_update\x18\xf2\x02 \x01(\bR\bisUpdate\"n\n" +
+	"\tis_update\x18\xf2\x02 \x01(\bR\bisUpdate\x12-\n" +
+	"\x12replaced_source_id\x18\xed\x04 \x01(\fR\x10replacedSourceId\"n\n" +
 	"\x05Piece\x12%\n" +
 	"\x0esource_version\x18\x01 \x01(\fR\rsourceVersion\x12\x1b\n" +
 	"\tfile_size\x18\x02 \x01(\x03R\bfileSize\x12!\n" +

@@ -210,6 +210,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	if options.Shard.IsDivided() { // any host may repeat a shard, wherever it mounts the source
 		source := sha256.Sum256(fmt.Appendf(nil, "shard %v %x %t", options.Shard, state.upload.Selection, options.Watch != nil))
 		state.upload.Source, state.upload.Shard = source[:], &pb.Shard{Index: uint32(options.Shard.Index), Count: uint32(options.Shard.Count)}
+		state.upload.Shard.SourceId = identifySourcesOn("", localPaths, options)
 	}
 	if options.Watch != nil {
 		state.watch, state.keepCount = newWatch(state.tree, *options.Watch), *cmp.Or(options.Watch.KeepLast, &state.keepCount)
@@ -240,6 +241,10 @@ func (p *put) declareOutputs(options Options) error {
 // not be exact: every resumed extent is compared with the local data.
 func identifySources(localPaths []string, options Options) []byte {
 	hostname, _ := os.Hostname()
+	return identifySourcesOn(hostname, localPaths, options)
+}
+
+func identifySourcesOn(hostname string, localPaths []string, options Options) []byte {
 	names := []string{hostname}
 	for _, localPath := range localPaths {
 		absolutePath, _ := filepath.Abs(localPath)

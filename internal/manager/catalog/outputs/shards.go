@@ -26,6 +26,8 @@ func (t *Transaction) joinShards(upload *pending.Upload, previous pending.Upload
 	} else if request.GetCount() > shard.MaxCount || request.GetIndex() >= request.GetCount() || !upload.IsResumable() {
 		return core.Reject(connect.CodeInvalidArgument, "invalid shard %d/%d: it needs a source, shards count from 0, and there can be at most %d",
 			request.GetIndex(), request.GetCount(), shard.MaxCount)
+	} else if length := len(request.GetSourceId()); length > core.MaxSourceLength {
+		return core.Reject(connect.CodeInvalidArgument, "source_id has %d bytes, the limit is %d", length, core.MaxSourceLength)
 	}
 	others := t.ListShardUploads(*upload, func(pending.Upload) bool { return true })
 	stagingVersion, isUpdate := previous.Shard.GetStagingVersion(), previous.Shard.GetIsUpdate()
@@ -41,6 +43,10 @@ func (t *Transaction) joinShards(upload *pending.Upload, previous pending.Upload
 	}
 	upload.Shard = &pb.Shard{
 		Index: request.GetIndex(), Count: request.GetCount(), StagingVersion: cmp.Or(stagingVersion, uint64(upload.ID)), IsUpdate: isUpdate,
+		SourceId: request.GetSourceId(), ReplacedSourceId: previous.Shard.GetReplacedSourceId(),
+	}
+	if previous.Shard.GetHasSavedShare() {
+		upload.Shard.ReplacedSourceId = previous.Shard.GetSourceId()
 	}
 	return err
 }
@@ -61,7 +67,11 @@ func (t *Transaction) endShard(upload pending.Upload, end *pb.ShardEnd) (*pb.Sha
 		return nil, core.Reject(connect.CodeInvalidArgument, "the upload of %q is no shard", upload.Root)
 	}
 	others := t.ListShardUploads(upload, upload.HasSameAttempt)
-	status := &pb.ShardStatus{Revision: uint64(t.Revision()), UnsavedIndexes: listUnsavedIndexes(upload, others)}
+	hasExpiredShare, err := t.HasExpiredShare(upload)
+	if err = cmp.Or(err, checkReplacedShares(upload, others)); err != nil {
+		return nil, err
+	}
+	status := &pb.ShardStatus{Revision: uint64(t.Revision()), UnsavedIndexes: listUnsavedIndexes(upload, others, hasExpiredShare)}
 	isUnfinished := func(other pending.Upload) bool {
 		return !other.Shard.GetHasSavedShare() && (upload.IsShardOf(other) || !other.Interrupted)
 	}
@@ -84,8 +94,21 @@ func (t *Transaction) endShard(upload pending.Upload, end *pb.ShardEnd) (*pb.Sha
 	return status, nil
 }
 
-// listUnsavedIndexes returns the shards that are awaited.
-func listUnsavedIndexes(upload pending.Upload, others []pending.Upload) (indexes []uint32) {
+// checkReplacedShares fails a shard that would await another job's, because its own job's shard of that index has exited already.
+func checkReplacedShares(upload pending.Upload, others []pending.Upload) error {
+	sourceID := upload.Shard.GetSourceId()
+	for _, other := range others {
+		if len(sourceID) > 0 && upload.IsShardOf(other) && !other.Shard.GetHasSavedShare() &&
+			bytes.Equal(other.Shard.GetReplacedSourceId(), sourceID) && !bytes.Equal(other.Shard.GetSourceId(), sourceID) {
+			return core.Reject(connect.CodeAborted, "an upload of another source has taken over the saved share of shard %d/%d of %q",
+				other.Shard.GetIndex(), other.Shard.GetCount(), upload.Root)
+		}
+	}
+	return nil
+}
+
+// listUnsavedIndexes returns the shards that are awaited. With hasExpiredShare, one without an upload may have succeeded already.
+func listUnsavedIndexes(upload pending.Upload, others []pending.Upload, hasExpiredShare bool) (indexes []uint32) {
 	isSaved := map[uint32]bool{upload.Shard.GetIndex(): true}
 	for _, other := range others {
 		if upload.IsShardOf(other) {
@@ -93,7 +116,7 @@ func listUnsavedIndexes(upload pending.Upload, others []pending.Upload) (indexes
 		}
 	}
 	for index := range upload.Shard.GetCount() {
-		if saved, hasBegun := isSaved[index]; !saved && (hasBegun || !upload.Shard.GetIsUpdate()) {
+		if saved, hasBegun := isSaved[index]; !saved && (hasBegun || !upload.Shard.GetIsUpdate() && !hasExpiredShare) {
 			indexes = append(indexes, index)
 		}
 	}

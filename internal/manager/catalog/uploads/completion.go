@@ -198,6 +198,26 @@ func (r *Reader) ListShardUploads(upload pending.Upload, matches func(pending.Up
 	return uploads
 }
 
+// awaitsRunningShard reports whether upload is a saved share that a slower shard will need.
+func (t *Transaction) awaitsRunningShard(upload pending.Upload) bool {
+	return upload.Shard.GetHasSavedShare() && !t.PredatesFormat(6) && len(t.ListShardUploads(upload, func(other pending.Upload) bool {
+		return upload.IsShardOf(other) && t.Time().Sub(other.LastHeartbeat) <= pending.InterruptTimeout && !other.Shard.GetHasSavedShare()
+	})) > 0
+}
+
+// encodeExpiredShareKey is that of a tombstone. One that outlasts its transfer only makes the last running shard of the next send more.
+func encodeExpiredShareKey(upload pending.Upload) core.Key {
+	return core.NewKey(core.TableTombstone).WithString("x").WithString(upload.Owner).WithString(upload.Root)
+}
+
+// HasExpiredShare reports whether a shard with the destination of upload has succeeded, and its upload has expired since.
+func (t *Transaction) HasExpiredShare(upload pending.Upload) (found bool, err error) {
+	if !t.PredatesFormat(6) {
+		_, found, err = t.GetTombstone(encodeExpiredShareKey(upload))
+	}
+	return found, err
+}
+
 // supersedeShards takes an undivided upload that has succeeded. It ends the interrupted shards that it covers, so the
 // running ones can no longer wait for those.
 func (t *Transaction) supersedeShards(upload pending.Upload) error {

@@ -102,7 +102,13 @@ func (t *Transaction) ExpireUploads() (err error) {
 			err = cmp.Or(t.supersedeUpload(upload.ID), t.closeSharedDirectories(upload.Root))
 		case silence > pending.InterruptTimeout && upload.IsRepeated:
 			err = t.abortRepeatedStream(upload)
+		case silence > upload.GetDropTimeout(t.Settings()) && t.awaitsRunningShard(upload):
+			upload.LastHeartbeat = t.Time()
+			t.WriteUpload(upload)
 		case silence > upload.GetDropTimeout(t.Settings()):
+			if upload.Shard.GetHasSavedShare() && !t.PredatesFormat(6) {
+				t.SetTombstone(encodeExpiredShareKey(upload), &pb.TombstoneRecord{})
+			}
 			err = t.AbortUpload(upload)
 		case silence > pending.InterruptTimeout && !upload.Interrupted:
 			t.SetInterrupted(upload, true)
