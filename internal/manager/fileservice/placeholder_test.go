@@ -183,3 +183,12 @@ func TestMoveOntoADeclaredNameConfirmsIt(t *testing.T) {
 	require.False(t, f.isPlaceholder("/run/a"))
 	require.True(t, f.isPlaceholder("/run/b"))
 }
+
+func TestMergeOntoDeclaredNamesConfirmsNone(t *testing.T) {
+	f := newFixture(t)
+	require.Empty(t, f.saveFile(catalogtest.NewFile("/other/a", 1)).GetErrorMessage())
+	f = f.declareNames("/run", "a")
+	_, err := f.service.Move(f.ctx, &pb.MoveRequest{Source: []byte("/other"), Destination: []byte("/run")})
+	require.NoError(t, err)
+	require.True(t, f.isPlaceholder("/run/a"))
+}

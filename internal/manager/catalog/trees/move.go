@@ -94,7 +94,8 @@ func (m *TreeMover) MoveEntry(source namespace.Entry, destinationPath string) er
 	if err := cmp.Or(m.RecordRemoval(source, destinationPath), m.AttachEntry(source, destination)); err != nil {
 		return err
 	}
-	if !source.IsDirectory() && !m.PredatesFormat(6) {
+	// A merge confirms nothing: it would make a tree of two uploads' files read as the whole of one.
+	if !source.IsDirectory() && m.mergedCount == 0 && !m.PredatesFormat(6) {
 		if err := m.ConfirmPath(pending.Upload{}, destinationPath); err != nil {
 			return err
 		}
