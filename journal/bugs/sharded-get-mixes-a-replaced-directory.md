@@ -5,4 +5,4 @@
 - **Cause:** The last shard only added the present version, and trusted the label of an output that a slower shard had written into afterwards.
 - **Fix:** Each start of a shard records the revision that it has listed. Whoever completes the download treats every directory that got its path after the earliest of those as another version, whatever its label says.
 - **Test:** `TestShardsNeverMixADirectoryWithItsSuccessor`, and `TestLastShardSeparatesWhatASlowShardHasAddedToALabelledCopy`, which guards the new trust in labels.
-- **Cost:** A directory that is created during the download costs the last shard a second pass, and other local entries in it move to `NAME.~VERSION~`.
+- **Cost:** A directory that is created during the download costs the last shard a second pass.

@@ -9,6 +9,10 @@ import (
 
 const maxNameLength = 255
 
+// OutputLabelName is the directory in which a download records the version of an output's copy, on a file system without
+// extended attributes. It has the form of a partial file's name, so it is reserved. No upload saves it.
+const OutputLabelName = ".depotfs-000000000000000000000000.partial-temporary-output"
+
 // FormatNumberedName returns the path at which an earlier version of a file is kept when a removed source's
 // name is used again. It is spelled as by "mv --backup=numbered".
 func FormatNumberedName(filePath string, number uint64) string {

@@ -91,6 +91,7 @@ type Feed struct {
 	// These belong to the goroutine of Poll.
 	consumer   Consumer
 	entryCount int64
+	isResumed  bool // from a stored position
 	hasPolled  bool // so the consumer has been offered the files that were pending at the start
 	// retirementRetryTimes has the vacated paths whose copies could not be retired.
 	retirementRetryTimes map[string]time.Time
@@ -101,6 +102,7 @@ type Feed struct {
 	mutex           sync.Mutex
 	records         *recordTree
 	lacksRecords    bool           // see Position
+	hasSkipRecords  bool           // likewise
 	resolvedRoot    string         // root, with its symlinks followed
 	awaitsRoot      bool           // nothing has been seen at resolvedRoot yet
 	moves           []FollowedMove // of the present poll
@@ -132,6 +134,7 @@ func New(files pbconnect.FileServiceClient, root string, position Position) *Fee
 	var hasValidLog bool
 	f.records, hasValidLog = loadRecords(position.Records)
 	f.lacksRecords = position.LacksRecords || !hasValidLog
+	f.isResumed, f.hasSkipRecords = position.Revision != 0, position.HasSkipRecords && hasValidLog
 	for _, vacancy := range position.Vacancies {
 		f.vacancies[string(vacancy.Path)] = vacancy.Revision
 	}

@@ -22,6 +22,8 @@ type Position struct {
 	Records         RecordLog      `json:"records"`
 	// LacksRecords makes the next poll create the records of what was delivered or skipped up to Revision.
 	LacksRecords bool `json:"lacks_records,omitempty"`
+	// HasSkipRecords is set by [Feed.RestoreSkipRecords]. Earlier releases kept no records of the directories that they skipped.
+	HasSkipRecords bool `json:"has_skip_records,omitempty"`
 	History
 }
 
@@ -83,7 +85,7 @@ func (f *Feed) GetPosition() Position {
 		return *f.lastConsistent
 	}
 	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision, Spans: f.spans, UnnamedRemovals: f.unnamedRemovals}
-	position.History, position.Records, position.LacksRecords = f.history, f.records.log, f.lacksRecords
+	position.History, position.Records, position.LacksRecords, position.HasSkipRecords = f.history, f.records.log, f.lacksRecords, f.hasSkipRecords
 	for _, item := range f.backlog {
 		position.Backlog = append(position.Backlog, item.Item)
 	}

@@ -24,6 +24,16 @@ func (f *Feed) SkipDelivery(delivery Delivery) {
 	}
 }
 
+// RestoreSkipRecords offers every unit again if the position lacks the records of those that were skipped. It must follow a successful Poll, in its goroutine.
+func (f *Feed) RestoreSkipRecords() {
+	f.withLock(func() {
+		if f.isResumed && !f.hasSkipRecords {
+			f.queueScan(f.root, f.history.SkippedRevision)
+		}
+		f.hasSkipRecords = true
+	})
+}
+
 // scanSkipped queues a scan of the skipped directory at or above directory, unless it is still a unit. outputPath is the
 // published output that directory is or lies in, if any. The caller holds the mutex.
 func (f *Feed) scanSkipped(directory, outputPath string) {

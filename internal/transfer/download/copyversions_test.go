@@ -2,8 +2,10 @@ package download
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -191,5 +193,36 @@ func TestConcurrentFollowersPublishTheSameOutputs(t *testing.T) {
 			require.NoError(t, <-errs)
 		}
 		f.requireEntries(strings.Join(expected, " "))
+	})
+}
+
+func TestGetWithAPatternLabelsACopyOfAnotherVersionAsPartlyReplaced(t *testing.T) {
+	requireExtendedAttributes(t)
+	runWithScriptFixture(t, "", func(t *testing.T, f *scriptFixture) {
+		f.runScript("publish /run/one/old=1 /run/one/old.tmp=1; publish /run/two/new=2")
+		getOutput := func(remotePath string, excludes ...string) {
+			require.NoError(t, os.RemoveAll(f.localRoot+"/"+path.Base(remotePath)))
+			_ = os.Rename(f.localRoot+"/chk", f.localRoot+"/"+path.Base(remotePath)) // it is absent at first
+			_, err := f.engine.Get(t.Context(), remotePath, f.localRoot+"/", Options{Partial: true, Exclude: excludes})
+			require.NoError(t, errors.Join(err, os.Rename(f.localRoot+"/"+path.Base(remotePath), f.localRoot+"/chk")))
+		}
+		getOutput("/run/one")
+		getOutput("/run/two", "*.tmp")
+		f.runScript("edit chk/notes")
+		getOutput("/run/two", "*.tmp")
+		require.FileExists(t, f.localRoot+"/chk/notes")
+		getOutput("/run/one")
+		require.NoFileExists(t, f.localRoot+"/chk/new")
+	})
+}
+
+func TestGetAfterAShardLeavesUserFilesInANewDirectory(t *testing.T) {
+	runWithScriptFixture(t, "", func(t *testing.T, f *scriptFixture) {
+		f.runScript("put /run/a /run/b")
+		require.NoError(t, f.getPartialRun(Options{Shard: shard.Shard{Index: 0, Count: 2}}))
+		require.NoError(t, os.Mkdir(f.localRoot+"/plots", 0o755))
+		f.runScript("put /run/plots/new; edit plots/notes")
+		require.NoError(t, f.getPartialRun(Options{}))
+		f.requireEntries("a b plots/new plots/notes=user")
 	})
 }

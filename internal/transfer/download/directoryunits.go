@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -286,7 +287,8 @@ func (m *mirror) recordPublished(delivery changefeed.Delivery, output destinatio
 	if output.FinalName == destination.RootName {
 		m.ownsRoot = true
 	}
-	if output.Label != "" && (output.FinalName != destination.RootName || m.tree.GetOutputLabel(output.FinalName) != "") {
+	// The root keeps the entries that are not selected, so the label that separateFormerVersions has given this version stays.
+	if label := m.tree.GetOutputLabel(output.FinalName); output.Label != "" && (output.FinalName != destination.RootName || label != "" && !strings.HasPrefix(label, output.Label)) {
 		m.tree.SetOutputLabel(output.FinalName, output.Label)
 	}
 	if m.results.addDeliveredFiles(totals.Files, totals.Bytes); delivery.IsIncomplete {

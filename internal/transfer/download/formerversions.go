@@ -2,6 +2,7 @@ package download
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -49,7 +50,7 @@ func (t *treeDownload) separateFormerVersions(nodes iter.Seq2[exnode.ExNode, err
 			} else if !yield(node, err) || err != nil {
 				return
 			}
-			if outputPath == "" && (node.OutputPath != "" || t.isNewerThanShards(node.File)) && node.Type == exnode.TypeDirectory && t.options.OnDryRun == nil && t.tree != nil {
+			if outputPath == "" && node.Type == exnode.TypeDirectory && t.options.OnDryRun == nil && t.tree != nil && (node.OutputPath != "" || t.isNewerThanShards(node.File)) {
 				outputPath, current = node.Path, t.openOutputCopy(node.File)
 			}
 		}
@@ -88,7 +89,15 @@ func (t *treeDownload) openOutputCopy(output exnode.File) *outputCopy {
 	if label := t.tree.GetOutputLabel(name); !strings.HasPrefix(label, stagedLabelPrefix) { // a staged version may be the one that was published
 		current.label = label
 	}
+	if current.label == t.formatSelectionLabel(output) {
+		current.label = formatOutputLabel(output)
+	}
 	return current
+}
+
+// formatSelectionLabel is the label of a copy in which only the entries that the download's patterns select are of that version.
+func (t *treeDownload) formatSelectionLabel(output exnode.File) string {
+	return fmt.Sprintf("%s %.8x", formatOutputLabel(output), sha256.Sum256(fmt.Appendf(nil, "%q %q %q", t.remoteRoot, t.options.Include, t.options.Exclude)))
 }
 
 // hasOtherVersion reveals another version even if the output has changed none of the copy's files.
@@ -164,6 +173,8 @@ func (t *treeDownload) separateExtraEntries(current *outputCopy) error {
 	err := t.moveExtraEntries(name, extras, current.output.Tree.Version)
 	if err == nil && isWhole {
 		t.setOutputLabel(current.output)
+	} else if err == nil && current.label != "" && current.hasOtherVersion() {
+		t.tree.SetOutputLabel(name, t.formatSelectionLabel(current.output))
 	}
 	return err
 }

@@ -106,7 +106,9 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 		startedAt := time.Now()
 		status, err := f.pollChanges(ctx, changefeed.MaxPollWait)
 		if err == nil {
-			f.followRootLink(ctx)
+			if f.followRootLink(ctx); f.options.Shard.IsDivided() {
+				f.feed.RestoreSkipRecords()
+			}
 			if status.ActiveUploads+status.InterruptedUploads == 0 { // no upload is left that could save the others
 				f.discardPrefetches(func(unit string, _ time.Time) bool { return !f.feed.IsInBacklog(unit) })
 			}

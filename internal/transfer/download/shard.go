@@ -43,7 +43,12 @@ func (t *treeDownload) getLinkRevision(directory exnode.File) exnode.Version {
 
 // isNewerThanShards reports whether a shard may have listed a predecessor of a directory.
 func (t *treeDownload) isNewerThanShards(directory exnode.File) bool {
-	return t.firstShardRevision != 0 && t.getLinkRevision(directory) > t.firstShardRevision
+	if t.firstShardRevision == 0 || t.getLinkRevision(directory) <= t.firstShardRevision {
+		return false
+	}
+	// An ordinary directory has had a predecessor only if that was an output, or something has left the tree.
+	hasLabel := t.tree.GetOutputLabel(t.getLocalName(directory.Path)) != ""
+	return directory.OutputPath != "" || hasLabel || max(t.listedRoot.LinkRevision, t.listedRoot.LastRemoval) > t.firstShardRevision
 }
 
 // runShare is runTransfer for a download that may be a shard.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,4 +49,20 @@ func TestShardsDeliverEveryFileOfAnOutputThatIsModifiedWhileItsOwnerIsBehind(t *
 			})
 		}
 	}
+}
+
+func TestShardWithAPositionOfAnEarlierReleaseCoversAModifiedOutput(t *testing.T) {
+	runWithScriptFixture(t, "", func(t *testing.T, f *scriptFixture) {
+		ownerIndex := 0
+		if (shard.Shard{Index: 1, Count: 2}).Owns("/run/plt") {
+			ownerIndex = 1
+		}
+		f.runScript("publish /run/plt/a=x /run/plt/b=x /run/plt/c=x /run/plt/d=x /run/plt/e=x /run/plt/f=x")
+		position := f.runSubscriberShard(1-ownerIndex, changefeed.Position{}, nil)
+		position.HasSkipRecords, position.Records = false, changefeed.RecordLog{}
+		f.runScript("put /run/plt/note")
+		f.runSubscriberShard(1-ownerIndex, position, nil)
+		f.runSubscriberShard(ownerIndex, changefeed.Position{}, nil)
+		require.ElementsMatch(t, strings.Fields("plt/a plt/b plt/c plt/d plt/e plt/f plt/note"), f.announced)
+	})
 }

@@ -134,7 +134,10 @@ func (r Reader) listEntries(ctx context.Context, path string, options Options, y
 		if err != nil {
 			return err
 		} else if isFirst && options.OnRoot != nil {
-			options.OnRoot(Entry{File: pbconv.DecodeFile(page.GetRoot()), LinkRevision: exnode.Version(page.GetRoot().GetLinkRevision())})
+			root := page.GetRoot()
+			options.OnRoot(Entry{
+				File: pbconv.DecodeFile(root), LinkRevision: exnode.Version(root.GetLinkRevision()), LastRemoval: exnode.Version(root.GetTree().GetLastRemoval()),
+			})
 		}
 		for _, directory := range page.GetUnfinishedAncestors() {
 			if options.OnUnfinished != nil {

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 // A delivery log knows only the files of its own download. Labels, which are extended attributes, tell later and concurrent
@@ -29,8 +31,8 @@ const (
 )
 
 // outputLabelName replaces outputAttribute on a file system without extended attributes. It is a directory in the copy, and the name of its
-// one empty subdirectory is the label. So no write of it is torn, and programs that read the output's files see nothing. No upload saves it.
-var outputLabelName = formatPartialPrefix(RootName) + temporarySuffix + "output"
+// one empty subdirectory is the label. So no write of it is torn, and programs that read the output's files see nothing.
+const outputLabelName = fingerprint.OutputLabelName
 
 // prepareLabels turns the labels of files and symlinks on for a follower, and for any other download at or below a follower's root.
 func (t *Tree) prepareLabels() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 // hiddenPrefix is put before the name of a file for the last moments before its removal. No walk yields such a name.
@@ -158,7 +161,9 @@ func (r *removal) unlinkEntries(originalName string) error {
 	}
 	r.hasUnlinked.Store(true)
 	for index, entry := range slices.Backward(r.entries) {
-		if entry.IsDir() {
+		if !entry.IsDir() {
+			continue
+		} else if err = unlinkEntry(r.getPath(index)); err != nil && r.removeOutputLabel(r.getPath(index)) {
 			err = unlinkEntry(r.getPath(index))
 		}
 	}
@@ -166,6 +171,18 @@ func (r *removal) unlinkEntries(originalName string) error {
 		return restoreEntry(r.parent, r.name, originalName)
 	}
 	return nil
+}
+
+// removeOutputLabel reports whether it has removed the empty directories with which a download has labelled a directory.
+func (r *removal) removeOutputLabel(directoryPath string) bool {
+	labelPath := path.Join(directoryPath, fingerprint.OutputLabelName)
+	children, _ := fs.ReadDir(r.parent.FS(), labelPath)
+	for _, child := range children {
+		if child.IsDir() {
+			_ = r.parent.Remove(path.Join(labelPath, child.Name())) // otherwise the next call fails
+		}
+	}
+	return len(children) > 0 && r.parent.Remove(labelPath) == nil
 }
 
 func (r *removal) moveTo(name string) error {

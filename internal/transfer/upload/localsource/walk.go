@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 const (
@@ -137,7 +139,8 @@ func readNamePages(directoryPath string) iter.Seq2[[]string, error] {
 func (s *source) statChildren(parentPath string, names []string) []walkResult {
 	var paths []string
 	for _, name := range names {
-		if child := path.Join(parentPath, name); !isHiddenName(name) && (s.mayContainSelected(child) || s.isSelected(child, false)) {
+		isSkipped := isHiddenName(name) || name == fingerprint.OutputLabelName
+		if child := path.Join(parentPath, name); !isSkipped && (s.mayContainSelected(child) || s.isSelected(child, false)) {
 			paths = append(paths, child)
 		}
 	}
