@@ -276,3 +276,38 @@ def test_end_of_the_block_decides_after_a_wrapper_has_closed_the_file(file_url: 
         if has_error:
             raise KeyError("body")
     assert DepotFileSystem().cat_file(file_url) == (b"old" if has_error else b"new")
+
+
+@pytest.mark.parametrize("options", [{}, {"mode": "w"}, {"mode": "w", "compression": "gzip"}])
+def test_explicit_close_inside_the_block_publishes_at_once(file_url: str, options: dict[str, str]) -> None:
+    with suppress(KeyError), open_output(file_url, **options) as output:
+        output.write("new" if options else b"new")
+        output.close()
+        content_after_close = DepotFileSystem().cat_file(file_url)
+        raise KeyError("body")
+    assert DepotFileSystem().cat_file(file_url) == content_after_close != b"old"
+
+
+def test_explicit_enter_does_not_defer_the_close_by_a_wrapper(file_url: str) -> None:
+    with io.TextIOWrapper(open_output(file_url).__enter__()) as text:
+        text.write("new")
+    assert DepotFileSystem().cat_file(file_url) == b"new"
+
+
+def test_exit_after_the_close_by_a_wrapper_keeps_the_bytes(file_url: str) -> None:
+    with pytest.raises(OSError, match="its bytes are in"), open_output(file_url) as output:
+        with io.TextIOWrapper(output) as text:
+            text.write("new")
+        sys.exit(0)
+    assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"old", [b"new"])
+
+
+def test_finalizer_saves_a_file_that_it_has_opened(file_url: str) -> None:
+    class Recorder:
+        def __del__(self) -> None:
+            output = open_output(file_url)
+            output.write(b"new")
+            output.close()
+
+    Recorder()
+    assert DepotFileSystem().cat_file(file_url) == b"new"

@@ -120,6 +120,28 @@ def test_repeated_call_resumes_in_the_directory_that_it_has_created(run_url: str
     assert filesystem.isdir(f"{run_url}/run/{source.name}")
 
 
+@pytest.mark.parametrize("has_user_file", [False, True])
+def test_repeated_get_resumes_only_in_a_partial_copy(
+    run_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_user_file: bool
+) -> None:
+    filesystem, copy = DepotFileSystem(), tmp_path / "copy"
+    filesystem.pipe({f"{run_url}/run/{name}": b"remote" for name in ("notes", "rest")})
+    transfer_trees = filesystem._transfer_trees
+
+    async def fail_after_transfer(*args: object, **kwargs: object) -> None:
+        raise KeyError(await transfer_trees(*args, **kwargs))
+
+    with monkeypatch.context() as patch, pytest.raises(KeyError):
+        patch.setattr(filesystem, "_transfer_trees", fail_after_transfer)
+        filesystem.get(f"{run_url}/run", str(copy), recursive=True)
+    (copy / "rest").rename(copy / ".depotfs-00.partial")
+    if has_user_file:
+        (copy / "notes").write_bytes(b"own")
+    filesystem.get(f"{run_url}/run", str(copy), recursive=True)
+    assert (copy / "notes").read_bytes() == (b"own" if has_user_file else b"remote")
+    assert ((copy / "run/rest").exists(), (copy / "rest").exists()) == (has_user_file, not has_user_file)
+
+
 def test_downloaded_file_is_synced_before_it_gets_its_name(
     file_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
