@@ -8,6 +8,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -111,29 +112,60 @@ func (s Store) CreateBucket(ctx context.Context, bucket string) error {
 	return err
 }
 
-// DeleteBucket removes a bucket that holds nothing but plain directories. No
-// removal is recursive, so a file that is saved meanwhile is never lost.
+// DeleteBucket removes a bucket that holds nothing but plain directories and unlisted kept versions.
+// Each removal is conditional, so a file that is saved meanwhile is never lost.
 func (s Store) DeleteBucket(ctx context.Context, bucket string) error {
 	if err := s.CheckBucket(ctx, bucket); err != nil {
 		return err
 	}
-	var directories []exnode.File
+	var directories, keptVersions []exnode.File
 	for entry, err := range s.Client.List(ctx, "/"+bucket, client.ListOptions{Recursive: true, IncludeRoot: true}) {
 		if err != nil {
 			return err
 		}
-		if entry.Type != exnode.TypeDirectory || isObject(entry.File) {
+		isKept := !s.Partial && exnode.HasKeptName(entry.Path[len(bucket)+1:])
+		if !isKept && (entry.Type != exnode.TypeDirectory || isObject(entry.File)) {
 			return s3error.BucketNotEmpty.Errorf("bucket %q contains the %s %q", bucket, entry.Type, entry.Path)
 		}
 		if len(entry.Tree.Unfinished) > 0 {
 			return s3error.BucketNotEmpty.Errorf("%v", &client.UnfinishedError{Path: entry.Path, Marks: entry.Tree.Unfinished})
 		}
-		directories = append(directories, entry.File)
+		if !isKept {
+			directories = append(directories, entry.File)
+		} else if !exnode.HasKeptName(path.Dir(entry.Path)[len(bucket)+1:]) {
+			keptVersions = append(keptVersions, entry.File)
+		}
+	}
+	if err := s.removeKeptVersions(ctx, bucket, keptVersions); err != nil {
+		return err
 	}
 	for _, directory := range slices.Backward(directories) {
 		if err := s.removeDirectory(ctx, directory, false); isDirectoryInUse(err) {
 			return s3error.BucketNotEmpty.Errorf("%v", err)
 		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeKeptVersions moves entries to the trash if no listing shows any of them, so that no client could have deleted them.
+func (s Store) removeKeptVersions(ctx context.Context, bucket string, entries []exnode.File) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	for entry, err := range s.Client.List(ctx, "/"+bucket, client.ListOptions{Recursive: true, IncludeMarkers: true}) {
+		if err != nil {
+			return err
+		} else if entry.Type != exnode.TypeDirectory || exnode.HasKeptName(entry.Path[len(bucket)+1:]) {
+			return s3error.BucketNotEmpty.Errorf("bucket %q contains the %s %q", bucket, entry.Type, entry.Path)
+		}
+	}
+	for _, entry := range entries {
+		_, err := s.Client.Remove(ctx, entry.Path, client.RemoveOptions{Recursive: true, IfVersion: &entry.Version})
+		if isDirectoryInUse(err) {
+			return s3error.BucketNotEmpty.Errorf("%v", err)
+		} else if ignoreNotFound(err) != nil {
 			return err
 		}
 	}
