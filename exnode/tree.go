@@ -68,8 +68,9 @@ func HasMarkerName(remotePath string) bool {
 	return strings.HasSuffix(remotePath, UnfinishedMarkerName)
 }
 
-// IsPlaceholder reports whether the entry is a regular file that has no content, and so fails to open. Its times are the Unix epoch,
-// and its size exceeds by 1 the greater of the saved and the declared size, so that no program takes it for a copy of either file.
+// IsPlaceholder reports whether the entry is a regular file that has no content, and so fails to open. Its times precede
+// the mod time of its source by a second, or are the Unix epoch if that is unknown; those of the unfinished marker are recent.
+// Its size exceeds by 1 the greater of the saved and the declared size, so that no program takes it for a copy of either file.
 // A program that reads a tree in place sees one for the unfinished marker, for each name that an upload has declared and not
 // saved, and for each file that a run which is still open has saved outside a published output. Tree.Unfinished names the upload.
 func (f File) IsPlaceholder() bool {

@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -16,11 +18,13 @@ func TestLostFileLooksLikeNoCopyOfItsSource(t *testing.T) {
 	c, zeroETag := newBucketClient(t, cluster.StartGateway(), "run"), `"`+strings.Repeat("0", 32)+`"`
 	cluster.Command("put", "-", "/run/plot").WithStdin(strings.NewReader("content")).Run().RequireExitCode(0)
 	require.Equal(t, computeETag("content"), c.listPage("").Contents[0].ETag)
+	modTime, err := strconv.ParseFloat(c.mustSend("HEAD", "plot", "").header.Get("X-Amz-Meta-Mtime"), 64)
+	require.NoError(t, err)
 
 	cluster.Kill(cluster.SelectNodes(func(node localcluster.Node) bool { return strings.HasPrefix(node.Name, "depot") })...)
 	harness.WaitUntil(t, "the listing shows the loss", func() bool { return c.listPage("").Contents[0].ETag == zeroETag })
 	harness.WaitUntil(t, "a HEAD shows the loss", func() bool {
 		header := c.mustSend("HEAD", "plot", "").header
-		return header.Get("ETag") == zeroETag && header.Get("X-Amz-Meta-Mtime") == "0.000000000"
+		return header.Get("ETag") == zeroETag && header.Get("X-Amz-Meta-Mtime") == fmt.Sprintf("%d.000000000", int64(modTime)-1)
 	})
 }

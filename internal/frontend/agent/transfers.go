@@ -136,14 +136,14 @@ func (c *call) listBatchEntries(jobs []transferJob, statSource func(*call, strin
 
 func (*call) statLocalSource(source string) client.BatchEntry {
 	if info, err := os.Stat(source); err == nil {
-		return client.BatchEntry{Size: info.Size(), IsDirectory: info.IsDir()}
+		return client.BatchEntry{Size: info.Size(), IsDirectory: info.IsDir(), ModTimeSeconds: info.ModTime().Unix()}
 	}
 	return client.BatchEntry{}
 }
 
 func (c *call) statRemoteSource(source string) client.BatchEntry {
 	entry, _ := c.findListedEntry(source, true)
-	return client.BatchEntry{Size: entry.Size, IsDirectory: entry.Type == exnode.TypeDirectory}
+	return client.BatchEntry{Size: entry.Size, IsDirectory: entry.Type == exnode.TypeDirectory, ModTimeSeconds: max(entry.ModTime.Unix(), 0)}
 }
 
 // runJobs records all errors, and returns the first except that of an absent source, which leaves nothing to finish.

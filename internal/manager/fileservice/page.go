@@ -1,8 +1,10 @@
 package fileservice
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -313,12 +315,18 @@ func (p *page) addPlaceholder(entry catalog.Entry) (*pb.File, error) {
 	if err != nil || len(marks) == 0 {
 		return nil, err
 	}
-	declaredSize, err := p.view.GetDeclaredSize(entry.Parent, entry.Name)
+	declaredSize, modTime, err := p.view.GetDeclaredFile(entry.Parent, entry.Name)
+	if modTime = cmp.Or(modTime, entry.Attributes.GetModTimeSeconds()); modTime != 0 {
+		modTime--
+	} else if exnode.HasMarkerName(entry.Name) {
+		modTime = time.Now().Unix()
+	}
 	p.countFile(entry.Path)
-	// Sync tools and dask decide without opening a file. So it has no time, and is longer than both its source and its predecessor.
+	// Sync tools and dask decide without opening a file. So it is longer than both its source and its predecessor.
+	// It is older than its source, for --update, but only slightly, for filters by age.
 	return &pb.File{
 		Path: []byte(entry.Path), Owner: entry.Owner, Group: entry.Group, Unreadable: !p.access.MayRead(entry),
-		Attributes:   &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: entry.Attributes.GetMode()},
+		Attributes:   &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: entry.Attributes.GetMode(), ModTimeSeconds: modTime},
 		Size:         min(max(entry.Size, declaredSize), math.MaxInt64-1) + 1,
 		LinkRevision: uint64(entry.LinkRevision),
 		Tree:         &pb.Tree{Unfinished: encodeMarks(marks)},

@@ -127,13 +127,13 @@ func TestChangeOfTheDeclaredNamesOutdatesACachedListing(t *testing.T) {
 	}
 }
 
-func TestPlaceholderHasNoTimeAndIsLongerThanItsSourceAndItsPredecessor(t *testing.T) {
+func TestPlaceholderIsOlderAndLongerThanItsSourceAndItsPredecessor(t *testing.T) {
 	f := newFixture(t).declareNames("/run")
 	replaced := catalogtest.NewFile("/run/replaced", 1)
 	replaced.Commit.Attributes.ModTimeSeconds = 1000
 	require.Empty(t, f.saveFile(replaced).GetErrorMessage())
 	declareSizes := func(sizes ...int64) {
-		declaration := &pb.Declaration{Names: [][]byte{[]byte("new"), []byte("replaced"), []byte("unknown")}, Sizes: sizes}
+		declaration := &pb.Declaration{Names: [][]byte{[]byte("new"), []byte("replaced"), []byte("unknown")}, Sizes: sizes, ModTimes: []int64{5000}}
 		require.Empty(t, f.saveFile(&pb.FileUpdate{Path: []byte("/run"), Declaration: declaration}).GetErrorMessage())
 	}
 	declareSizes(5, 1)
@@ -143,9 +143,12 @@ func TestPlaceholderHasNoTimeAndIsLongerThanItsSourceAndItsPredecessor(t *testin
 		require.NoError(t, err)
 		file := response.GetFile()
 		require.Equal(t, expectedSize, file.GetSize(), name)
-		require.Zero(t, file.GetAttributes().GetModTimeSeconds(), name)
+		require.Equal(t, map[string]int64{"new": 4999, "replaced": 999}[name], file.GetAttributes().GetModTimeSeconds(), name)
 		require.Zero(t, file.GetArrivalTimeUnixNanos(), name)
 	}
+	marker, err := f.service.Stat(f.ctx, &pb.StatRequest{Path: []byte("/run/!UNFINISHED"), InPlace: true})
+	require.NoError(t, err)
+	require.Greater(t, marker.GetFile().GetAttributes().GetModTimeSeconds(), int64(5000))
 	require.Empty(t, f.saveFile(catalogtest.NewFile("/run/new", 1)).GetErrorMessage())
 	f.closeUpload()
 	require.NoError(t, f.GetView().VerifyTables(core.ListDigestedTables()))

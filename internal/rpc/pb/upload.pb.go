@@ -1085,6 +1085,7 @@ type Declaration struct {
 	Expectation    Expectation            `protobuf:"varint,4,opt,name=expectation,proto3,enum=depotfs.v1.Expectation" json:"expectation,omitempty"`
 	OtherUploadIds []uint64               `protobuf:"varint,5,rep,packed,name=other_upload_ids,json=otherUploadIds,proto3" json:"other_upload_ids,omitempty"` // only in log entries of catalog format 4
 	Sizes          []int64                `protobuf:"varint,600,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`                                         // of the files with the first names; 0 if unknown
+	ModTimes       []int64                `protobuf:"varint,601,rep,packed,name=mod_times,json=modTimes,proto3" json:"mod_times,omitempty"`                   // of the same files, in seconds since 1970; 0 if unknown
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1157,6 +1158,13 @@ func (x *Declaration) GetOtherUploadIds() []uint64 {
 func (x *Declaration) GetSizes() []int64 {
 	if x != nil {
 		return x.Sizes
+	}
+	return nil
+}
+
+func (x *Declaration) GetModTimes() []int64 {
+	if x != nil {
+		return x.ModTimes
 	}
 	return nil
 }
@@ -2704,14 +2712,15 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0fdiscards_staged\x18e \x01(\bR\x0ediscardsStaged\x12(\n" +
 	"\x05piece\x18\x84\x02 \x01(\v2\x11.depotfs.v1.PieceR\x05piece\x12F\n" +
 	"\x11announced_extents\x18\xe8\x02 \x03(\v2\x18.depotfs.v1.StoredExtentR\x10announcedExtentsB\x0f\n" +
-	"\r_pending_mode\"\xf1\x01\n" +
+	"\r_pending_mode\"\x8f\x02\n" +
 	"\vDeclaration\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12'\n" +
 	"\x0fconfirmed_names\x18\x02 \x03(\fR\x0econfirmedNames\x12'\n" +
 	"\x0fwithdrawn_names\x18\x03 \x03(\fR\x0ewithdrawnNames\x129\n" +
 	"\vexpectation\x18\x04 \x01(\x0e2\x17.depotfs.v1.ExpectationR\vexpectation\x12(\n" +
 	"\x10other_upload_ids\x18\x05 \x03(\x04R\x0eotherUploadIds\x12\x15\n" +
-	"\x05sizes\x18\xd8\x04 \x03(\x03R\x05sizes\"\x8d\x01\n" +
+	"\x05sizes\x18\xd8\x04 \x03(\x03R\x05sizes\x12\x1c\n" +
+	"\tmod_times\x18\xd9\x04 \x03(\x03R\bmodTimes\"\x8d\x01\n" +
 	"\fStoredExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +

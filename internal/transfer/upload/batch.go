@@ -17,9 +17,10 @@ type batchKey struct{}
 
 // BatchEntry is a file or a directory that a batch is going to save.
 type BatchEntry struct {
-	Path        string // canonical
-	Size        int64
-	IsDirectory bool
+	Path           string // canonical
+	Size           int64
+	IsDirectory    bool
+	ModTimeSeconds int64 // 0 if it is unknown
 }
 
 // RunBatch keeps directories, and their ancestors up to the one that they have in common, unfinished until runUploads has succeeded.
@@ -55,7 +56,8 @@ func (e *Engine) RunBatch(
 				if entry.IsDirectory {
 					name += "/"
 				}
-				declared.Names, declared.Sizes[name] = append(declared.Names, name), entry.Size
+				declared.Names = append(declared.Names, name)
+				declared.Files[name] = session.DeclaredFile{Size: entry.Size, ModTimeSeconds: entry.ModTimeSeconds}
 			}
 		}
 		return o.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // the uploads report a refusal of their directories

@@ -54,7 +54,7 @@ func (d *declarations) getDirectory(relativePath string) *declaredDirectory {
 		if relativePath != "" {
 			d.getDirectory(localsource.GetParent(relativePath))
 		}
-		d.byPath[relativePath] = &declaredDirectory{relativePath: relativePath, Declaration: session.Declaration{Sizes: map[string]int64{}}}
+		d.byPath[relativePath] = &declaredDirectory{relativePath: relativePath, Declaration: session.Declaration{Files: map[string]session.DeclaredFile{}}}
 		d.ordered = append(d.ordered, d.byPath[relativePath])
 	}
 	return d.byPath[relativePath]
@@ -93,13 +93,13 @@ func (d *declarations) addName(directoryPath, name string, isSaved bool) {
 }
 
 // addFile is addName for a regular file or a symbolic link. size is 0 if it is unknown.
-func (d *declarations) addFile(relativePath string, size int64, isSaved bool) {
+func (d *declarations) addFile(relativePath string, size int64, modTime time.Time, isSaved bool) {
 	if relativePath == "" {
 		return
 	}
 	parentPath, name := localsource.GetParent(relativePath), path.Base(relativePath)
 	if d.addName(parentPath, name, isSaved); !isSaved {
-		d.getDirectory(parentPath).Sizes[name] = size
+		d.getDirectory(parentPath).Files[name] = session.DeclaredFile{Size: size, ModTimeSeconds: modTime.Unix()}
 	}
 }
 

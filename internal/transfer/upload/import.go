@@ -170,7 +170,7 @@ func (u *treeImport) reserveAndCollectDeclarations() (_ *declarations, err error
 		switch staged, isStaged := exnode.ParseStagedPath(e.path); {
 		case isStaged:
 			if d.addStaged(u.getRelativePath(staged.OutputPath), source); e.isNewOutput {
-				d.addFile(relativePath, source.size, false) // so that only its publication finishes the tree
+				d.addFile(relativePath, source.size, e.node.ModTime, false) // so that only its publication finishes the tree
 			}
 		case e.isDirectory:
 			if d.addDirectory(relativePath, source, true); hasMarks {
@@ -181,7 +181,7 @@ func (u *treeImport) reserveAndCollectDeclarations() (_ *declarations, err error
 		case hasMarks: // the copy of a lone file could have no mark
 			return nil, listing.WrapUnfinished(exnode.UnfinishedError{Path: e.node.Path, Marks: e.node.Tree.Unfinished})
 		default:
-			d.addFile(relativePath, source.size, source.hasContent())
+			d.addFile(relativePath, source.size, e.node.ModTime, source.hasContent())
 			// A program would read the files of a directory that lacks unknown names in place, and take those names for absent.
 			parentPath := localsource.GetParent(relativePath)
 			d.addName(parentPath, "./"+path.Base(relativePath)+"/", !isUnfinished[parentPath])

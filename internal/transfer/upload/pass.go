@@ -157,7 +157,7 @@ func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 	case t.IsDir():
 		d.addDirectory(t.RelativePath, source, isWalked)
 	case isWalked || t.hasContent():
-		d.addFile(t.RelativePath, t.Size(), t.hasContent())
+		d.addFile(t.RelativePath, t.Size(), t.ModTime(), t.hasContent())
 	case t.RelativePath != "": // a watch may never save a name that it has seen
 		d.addWork(localsource.GetParent(t.RelativePath))
 	}

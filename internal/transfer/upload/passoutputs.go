@@ -194,7 +194,7 @@ func (p *pass) selectStaged(changed []*candidate) {
 			reportSkipped("another incomplete version of it is staged")
 		default:
 			if isStaged[c.name], p.staged = true, append(p.staged, c); c.published.entryCount == 0 && !p.hasRun() {
-				p.declarations.addFile(c.name, c.entries[0].Size(), false) // so that only its publication finishes the tree
+				p.declarations.addFile(c.name, c.entries[0].Size(), c.entries[0].ModTime(), false) // so that only its publication finishes the tree
 			}
 		}
 	}

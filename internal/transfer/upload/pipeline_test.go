@@ -49,11 +49,11 @@ func TestDeclarationsNameOnlyWhatIsMissingAndConfirmOnlyBelowMarks(t *testing.T)
 	for _, relativePath := range []string{"", "old", "old/deep"} {
 		d.addDirectory(relativePath, &sourceFile{comparison: unchanged}, true)
 	}
-	d.addFile("old/saved", 0, true)
-	d.addFile("old/deep/new", 0, false)
+	d.addFile("old/saved", 0, time.Time{}, true)
+	d.addFile("old/deep/new", 0, time.Time{}, false)
 	d.addDirectory("empty", &sourceFile{}, true)
 	d.addDirectory("marked", &sourceFile{comparison: comparison{saved: &savedEntry{}, isMarked: true}}, true)
-	d.addFile("marked/saved", 0, true)
+	d.addFile("marked/saved", 0, time.Time{}, true)
 	var lines []string
 	for _, directory := range d.ordered {
 		lines = append(lines, strings.Join(slices.Concat([]string{directory.relativePath + ":"}, directory.Names, []string{"|"}, directory.ConfirmedNames, []string{"|"}, directory.WithdrawnNames), " "))

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"math"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +68,8 @@ func (s Store) maskIfLost(ctx context.Context, entry client.Entry) (client.Entry
 		return entry, err
 	}
 	masked := client.Entry{File: entry.File}
-	masked.ModTime, masked.Metadata = time.Unix(0, 0), nil
+	sourceTime, _ := strconv.ParseFloat(decodeObject(entry).Headers["x-amz-meta-mtime"], 64) // 0 if its S3 client has sent none
+	masked.ModTime, masked.Metadata = time.Unix(max(int64(sourceTime)-1, 0), 0), nil
 	masked.Checksums, masked.HasLateMD5 = exnode.Checksums{MD5: placeholderETag}, false
 	return masked, nil
 }

@@ -24,7 +24,7 @@ type markedName struct {
 	upload core.UploadID
 	// isFileUpload means that name is the FileName of the mark, and not one of its missing names.
 	isFileUpload bool
-	encodedSize  []byte // the value of the row; empty, or a varint
+	value        []byte // empty, or the varints of the declared size and mod time
 }
 
 func encodeMarkedNamePrefix(directory core.DirectoryID, namePrefix string) core.Key {
@@ -43,7 +43,7 @@ func (m markedName) encodeKey(directory core.DirectoryID) core.Key {
 func decodeMarkedName(suffix, value []byte) (markedName, error) {
 	name, rest, _ := bytes.Cut(suffix[core.DirectoryIDSize:], []byte{0})
 	upload, isFileUpload := core.UploadID(core.DecodeInt64(rest)), bytes.HasSuffix(rest[8:], []byte("f"))
-	return markedName{name: string(name), upload: upload, isFileUpload: isFileUpload, encodedSize: bytes.Clone(value)}, nil
+	return markedName{name: string(name), upload: upload, isFileUpload: isFileUpload, value: bytes.Clone(value)}, nil
 }
 
 func (r *Reader) scanMarkedNames(directory core.DirectoryID, namePrefix, firstName string) core.Scan[markedName] {
@@ -166,7 +166,7 @@ func (t *Transaction) deleteClearedNames(id core.DirectoryID) error {
 		case record != nil && !row.isFileUpload:
 			remainingCount--
 			if t.countMissingName(record, len(row.name), -1); !isRange {
-				t.DeleteKnownRow(row.encodeKey(id), row.encodedSize...)
+				t.DeleteKnownRow(row.encodeKey(id), row.value...)
 			}
 		case isRange:
 			t.Budget.ChargeWork(1, len(row.name))
@@ -179,7 +179,7 @@ func (t *Transaction) deleteClearedNames(id core.DirectoryID) error {
 		t.DeleteRange(keys)
 	}
 	for _, row := range keptRows {
-		t.SetNewRow(row.encodeKey(id), row.encodedSize)
+		t.SetNewRow(row.encodeKey(id), row.value)
 	}
 	return nil
 }

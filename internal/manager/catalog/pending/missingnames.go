@@ -107,47 +107,60 @@ func (r *Reader) IsMissing(id MarkID, name string) (bool, error) {
 	return r.Rows.HasRow(r.EncodeMissingKey(id, name))
 }
 
-// AddMissingNames adds those of names that a mark does not have yet. sizes is as in [pb.Declaration].
-func (t *Transaction) AddMissingNames(id MarkID, names [][]byte, sizes ...int64) error {
+// AddMissingNames adds those of names that a mark does not have yet.
+func (t *Transaction) AddMissingNames(id MarkID, names [][]byte) error {
+	return t.AddDeclaredNames(id, &pb.Declaration{Names: names})
+}
+
+// AddDeclaredNames is AddMissingNames for the names of declaration, with their sizes and mod times.
+func (t *Transaction) AddDeclaredNames(id MarkID, declaration *pb.Declaration) error {
+	names, sizes, modTimes := declaration.GetNames(), declaration.GetSizes(), declaration.GetModTimes()
 	record, err := t.EditMark(id)
 	if err != nil || len(names) == 0 {
 		return err
 	}
 	hadNames := record.GetMissingCount() > 0
 	record.IsDeclared = true
-	encodedSizes := map[string][]byte{}
+	values := map[string][]byte{}
 	for index, size := range sizes[:min(len(sizes), len(names))] {
-		if size > 0 && t.IsIndexed(id.Upload) {
-			encodedSizes[string(names[index])] = binary.AppendUvarint(nil, uint64(size))
+		var modTime int64
+		if index < len(modTimes) {
+			modTime = modTimes[index]
+		}
+		if (size > 0 || modTime != 0) && t.IsIndexed(id.Upload) {
+			values[string(names[index])] = binary.AppendVarint(binary.AppendUvarint(nil, uint64(max(size, 0))), modTime)
 		}
 	}
 	for _, name := range slices.CompactFunc(slices.SortedFunc(slices.Values(names), bytes.Compare), bytes.Equal) {
-		rowKey, encodedSize := t.EncodeMissingKey(id, string(name)), encodedSizes[string(name)]
+		rowKey, value := t.EncodeMissingKey(id, string(name)), values[string(name)]
 		if hadNames {
 			if isMissing, err := t.IsMissing(id, string(name)); err != nil {
 				return err
 			} else if isMissing {
-				if encodedSize != nil { // a resumed upload may have found another size
-					t.SetRow(rowKey, encodedSize)
+				if value != nil { // a resumed upload may have found another size
+					t.SetRow(rowKey, value)
 				}
 				continue
 			}
 		}
-		t.SetNewRow(rowKey, encodedSize)
+		t.SetNewRow(rowKey, value)
 		t.markIndexes.recordChange(id)
 		t.countMissingName(record, len(name), 1)
 	}
 	return t.recordMissingNamesChange(id.Directory)
 }
 
-// GetDeclaredSize returns the greatest size with which an upload has declared name in a directory, or 0.
-func (r *Reader) GetDeclaredSize(id core.DirectoryID, name string) (size int64, _ error) {
+// GetDeclaredFile returns the greatest size and the earliest mod time with which an upload has declared name in a directory. Each is 0 if it is unknown.
+func (r *Reader) GetDeclaredFile(id core.DirectoryID, name string) (size, modTime int64, _ error) {
 	rows, _, err := core.Collect(r.scanMarkedNames(id, name+"\x00", ""), -1)
 	for _, row := range rows {
-		declaredSize, _ := binary.Uvarint(row.encodedSize)
+		declaredSize, length := binary.Uvarint(row.value)
 		size = max(size, int64(declaredSize))
+		if declaredTime, _ := binary.Varint(row.value[max(length, 0):]); declaredTime != 0 {
+			modTime = min(cmp.Or(modTime, declaredTime), declaredTime)
+		}
 	}
-	return size, err
+	return size, modTime, err
 }
 
 // recordMissingNamesChange outdates the cached listings of a directory, which show its missing names.

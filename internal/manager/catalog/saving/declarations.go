@@ -67,7 +67,7 @@ func (s *fileSaver) declareDirectory(path string, update *pb.FileUpdate) error {
 		err = cmp.Or(err, s.DeleteMissingName(own, string(name)))
 	}
 	if len(declaration.GetNames()) > 0 {
-		err = cmp.Or(err, s.MarkUnfinished(s.upload, directory), s.AddMissingNames(own, declaration.GetNames(), declaration.GetSizes()...))
+		err = cmp.Or(err, s.MarkUnfinished(s.upload, directory), s.AddDeclaredNames(own, declaration))
 	}
 	if s.upload.Run != nil || directory.GetOutputPath() != "" {
 		return cmp.Or(err, s.OpenRunDirectory(s.upload, directory))

@@ -14,14 +14,19 @@ const (
 	undeclaredRest = "./"
 )
 
+// DeclaredFile is what a placeholder shows of the source of a missing name.
+type DeclaredFile struct {
+	Size, ModTimeSeconds int64
+}
+
 // Declaration is a [pb.Declaration] of any length, with the commit of its directory.
 type Declaration struct {
 	Path                                  string
 	Commit                                *pb.FileCommit
 	Names, ConfirmedNames, WithdrawnNames []string
 	Expectation                           pb.Expectation
-	// Sizes has the sizes of the files among Names, where they are known.
-	Sizes map[string]int64
+	// Files describes the files among Names, where they are known.
+	Files map[string]DeclaredFile
 	// IsComplete states that the source has no unsaved entry but Names, whatever earlier uploads have left undeclared.
 	IsComplete bool
 	// HasUnknownNames overrides that for a source that cannot be listed, and leaves the directory unfinished.
@@ -55,7 +60,8 @@ func (d *Declaration) takeUpdate(nameLimit int) (_ *pb.FileUpdate, nameCount int
 	}
 	message := &pb.Declaration{WithdrawnNames: takeNames(&d.WithdrawnNames), ConfirmedNames: takeNames(&d.ConfirmedNames), Names: takeNames(&d.Names), Expectation: d.Expectation}
 	for _, name := range message.GetNames() {
-		message.Sizes = append(message.Sizes, d.Sizes[string(name)])
+		file := d.Files[string(name)]
+		message.Sizes, message.ModTimes = append(message.Sizes, file.Size), append(message.ModTimes, file.ModTimeSeconds)
 	}
 	update := &pb.FileUpdate{Path: []byte(d.Path), Commit: d.Commit, Declaration: message}
 	if isLast = nameCount < nameLimit; !isLast || d.HasUnknownNames {
