@@ -1,11 +1,15 @@
 package reclaim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -63,6 +67,28 @@ func TestReadErrorMakesTheTrashLostToADrainOnlyOnceItHasLasted(t *testing.T) {
 	require.Equal(t, []string{"/file"}, f.runPurger(purger))
 
 	f.ageDamage(purger, time.Hour)
+
+	require.Empty(t, f.runPurger(purger))
+}
+
+func TestDrainPurgesTrashIfADirectAllocationTakesTheFreeSpace(t *testing.T) {
+	f := newSizedFixture(t, 3, 2*audittest.ExtentLength)
+	f.SetRepairWindow(repairWindow)
+	f.AddTrash("/removed", 1)
+	f.SaveFile("/file", 1, 2, 3)
+	f.SaveFile("/filler", 1, 2)
+	item := depotclient.StoreItem{Key: exnode.NewManageKey().WriteKey(), Length: audittest.ExtentLength, Body: bytes.NewReader(make([]byte, audittest.ExtentLength))}
+	results, err := f.DepotClient.Store(t.Context(), depotclient.StoreRequest{Target: f.Depots[1].Depot, Items: []depotclient.StoreItem{item}, Lease: time.Hour, StallTimeout: time.Minute})
+	require.NoError(t, err)
+	require.NoError(t, results[0].Err)
+	f.drainSite("site-03")
+	f.SendHeartbeats()
+	purger := f.newReclaimer()
+	purger.config.ListRunningCopies = func(exnode.DepotID) map[exnode.AllocationID]bool { return nil }
+	require.Len(t, f.runPurger(purger), 1, "the unlisted bytes may be a copy")
+
+	depot, _ := f.Catalog.GetView().Depots().Get(1)
+	require.NoError(t, purger.FreeUnlisted(t.Context(), depot))
 
 	require.Empty(t, f.runPurger(purger))
 }

@@ -42,7 +42,7 @@ type depotRoom struct {
 
 // placementModel says whether the repairs of live extents and the drains can finish, if replicas move but none is given up.
 // Its inputs are capacities, listed bytes and lasting losses. An awaited depot counts with its space and its replicas, and
-// bytes that the catalog does not list count as free, so neither a restart nor a copy in flight changes the answer.
+// bytes that the catalog does not list count as free, unless they belong to a direct user of the depot. So neither a restart nor a copy in flight changes the answer.
 type placementModel struct {
 	snapshot *plan.Snapshot
 	// canPlaceLive is false if the live files would not fit at k even without the trash. canDrain also requires k sites for each.
@@ -69,7 +69,7 @@ func (r *Reclaimer) readPlacementModel(ctx context.Context, current *plan.Snapsh
 		snapshot: current, undrainedSiteCount: len(view.Depots().CountUndrainedBySite()),
 		isUnreadableLost: r.getDamageAge(damageUnreadable) > view.Settings().RepairWindow/plan.GraceDivisor, demand: newPlacementDemand(),
 	}
-	m.readDepots()
+	m.readDepots(r)
 	m.checkLiveFiles()
 	for class, byteCount := range stored.Classes {
 		m.demand.movable[class.TargetReplicas] += byteCount
@@ -128,14 +128,16 @@ func blocksDrain(extent *plan.Extent, undrainedSiteCount int, isUnreadableLost b
 		(extent.File.Policy.MinReplicas > undrainedSiteCount || extent.IsLost() || isUnreadableLost && !slices.ContainsFunc(extent.Replicas, isVerified))
 }
 
-func (m *placementModel) readDepots() {
-	view, resolver := m.snapshot.View, m.snapshot.Resolver
+func (m *placementModel) readDepots(r *Reclaimer) {
+	view, resolver, runningBytes := m.snapshot.View, m.snapshot.Resolver, r.config.SumRunningCopies()
 	for _, depot := range view.Depots().List() {
 		entry, listedBytes := resolver.Directory.Get(depot.ID), view.GetDepotUsage(depot.Number).Bytes
 		if depot.Draining || entry.IsOffline() && plan.ClassifyOfflineDepot(entry, depot.ID, view, resolver) == plan.ConditionFailed {
 			continue
 		}
-		unlistedBytes := max(0, entry.UsedBytes-listedBytes) + entry.ReclaimableBytes
+		// Some of the direct allocations may have ended since the search.
+		directBytes := max(0, min(r.getDirectBytes(depot.ID, view.Settings().RepairWindow), entry.UsedBytes-listedBytes-runningBytes[depot.Number]))
+		unlistedBytes := max(0, entry.UsedBytes-listedBytes) - directBytes + entry.ReclaimableBytes
 		roomBytes := min(entry.CapacityBytes-listedBytes, entry.FreeBytes+max(0, unlistedBytes-entry.DeficitBytes))
 		switch {
 		case entry.HeartbeatCount == 0:

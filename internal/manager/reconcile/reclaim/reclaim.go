@@ -48,6 +48,7 @@ type Reclaimer struct {
 	findings  [plan.ScopeCount]atomic.Pointer[Findings] // of the last scans
 	published atomic.Pointer[publishedState]
 	abandoned sync.Map // the set of the catalog.ExtentID of AbandonDisplacement
+	direct    sync.Map // exnode.DepotID to the directUsage of its last search
 
 	// The rest belongs to RunPass.
 	displacerState

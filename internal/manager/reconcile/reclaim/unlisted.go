@@ -3,6 +3,7 @@ package reclaim
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -82,7 +83,16 @@ func (r *Reclaimer) FreeUnlisted(ctx context.Context, depot catalog.Depot) error
 	before := r.config.Catalog.OpenLocalView()
 	hasEnded := before.NewEndedGenerationTest()
 	before.Close()
-	ids, err := r.listAllocations(ctx, depot.Depot, func(item depotclient.InventoryItem) bool { return isExtendedCopy(item) || hasEnded(item.Tag) })
+	untaggedLengths := map[exnode.AllocationID]int64{}
+	ids, err := r.listAllocations(ctx, depot.Depot, func(item depotclient.InventoryItem) bool {
+		if item.Tag == 0 {
+			untaggedLengths[item.ID] = item.Length
+		}
+		return isExtendedCopy(item) || hasEnded(item.Tag)
+	})
+	if err == nil {
+		err = r.recordDirectUsage(depot, untaggedLengths)
+	}
 	if err != nil {
 		return err
 	}
@@ -93,6 +103,33 @@ func (r *Reclaimer) FreeUnlisted(ctx context.Context, depot catalog.Depot) error
 		r.config.Logger.Info("freeing unlisted allocations to make room", "depot", depot.ID, "allocation_count", freedCount)
 	}
 	return err
+}
+
+// directUsage is the size of a depot's allocations that are neither listed nor tagged.
+type directUsage struct {
+	byteCount  int64
+	measuredAt time.Time
+}
+
+func (r *Reclaimer) recordDirectUsage(depot catalog.Depot, untaggedLengths map[exnode.AllocationID]int64) error {
+	view := r.config.Catalog.OpenLocalView()
+	defer view.Close()
+	ids, err := view.SubtractListed(depot.Number, slices.Collect(maps.Keys(untaggedLengths)))
+	usage := directUsage{measuredAt: time.Now()}
+	for _, id := range ids {
+		usage.byteCount += untaggedLengths[id]
+	}
+	r.direct.Store(depot.ID, usage)
+	return err
+}
+
+// getDirectBytes returns zero once the depot is due for another search.
+func (r *Reclaimer) getDirectBytes(id exnode.DepotID, repairWindow time.Duration) int64 {
+	value, _ := r.direct.Load(id)
+	if usage, _ := value.(directUsage); time.Since(usage.measuredAt) <= repairWindow/searchIntervalDivisor {
+		return usage.byteCount
+	}
+	return 0
 }
 
 // FreeIfUnlisted frees those of ids that source does not list on depot, unless it is held. No command may be able to list them later.
