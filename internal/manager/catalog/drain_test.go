@@ -91,6 +91,22 @@ func TestCancelledDrainLeavesTheOtherDrainsOfItsDepots(t *testing.T) {
 	require.False(t, f.isDraining(4))
 }
 
+func TestAdminsDrainByNameIsNoRetirement(t *testing.T) {
+	f := newReplicaFixture(t, 1)
+	number := catalog.DepotNumber(len(f.GetView().Depots().List()) + 1)
+	depot := catalog.Depot{Depot: exnode.Depot{ID: exnode.DepotID{0xf1}, Site: "site-04", Address: "host:1"}, NodeName: "depot-009"}
+	f.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: &pb.RegisterDepotsCommand{Depots: []*pb.DepotRecord{depot.EncodeRecord()}}}})
+	name := &pb.DepotSelection{NodeName: depot.NodeName}
+	require.NoError(t, f.setDraining(&pb.DepotSelection{Site: "site-04"}, true))
+	require.NoError(t, f.setDraining(name, false))
+	require.False(t, f.isDraining(number))
+
+	require.NoError(t, f.setDraining(name, true))
+	ctx := transport.WithPeer(t.Context(), identity.Identity{Role: identity.RoleDepot, Name: depot.NodeName})
+	_, err := f.Propose(ctx, &pb.Command{Operation: &pb.Command_SetDraining{SetDraining: &pb.SetDrainingRequest{Depots: name}}})
+	require.ErrorContains(t, err, "another drain or retirement")
+}
+
 func TestDepotThatJoinsADrainingSiteIsDrainedToo(t *testing.T) {
 	f := newReplicaFixture(t, 1)
 	require.NoError(t, f.setDraining(&pb.DepotSelection{Site: "site-04"}, true))

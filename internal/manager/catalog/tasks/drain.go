@@ -17,12 +17,12 @@ import (
 // SetDraining lets an admin drain any depot, and a depot itself. If the command has an estimate
 // of the space without the depots, the admitted data must fit into it. It returns the ID of the drain's task.
 func (t *Transaction) SetDraining(request *pb.SetDrainingRequest) (taskID uint64, _ error) {
-	return t.setDraining(request, false)
+	return t.setDraining(request, getDrainReason(request.GetDepots(), t.Caller.GetName()), false)
 }
 
-// setDraining adds or withdraws the reason that belongs to the request's kind of selection. A depot drains while it has any.
+// setDraining adds or withdraws reason. A depot drains while it has any.
 // An admin who names a depot to cancel withdraws all, unless that isTaskCancellation.
-func (t *Transaction) setDraining(request *pb.SetDrainingRequest, isTaskCancellation bool) (taskID uint64, _ error) {
+func (t *Transaction) setDraining(request *pb.SetDrainingRequest, reason replication.DrainReasons, isTaskCancellation bool) (taskID uint64, _ error) {
 	isOwnDepot := t.Caller != nil && proto.Equal(request.GetDepots(), &pb.DepotSelection{NodeName: t.Caller.GetName()})
 	if !t.Caller.GetAdmin() && !isOwnDepot {
 		return 0, core.Reject(connect.CodePermissionDenied, "%s is not an admin and cannot drain depots", t.Caller.GetName())
@@ -32,7 +32,7 @@ func (t *Transaction) setDraining(request *pb.SetDrainingRequest, isTaskCancella
 		return 0, err
 	}
 	var sites []exnode.Site
-	reason, wereAllDraining := getDrainReason(request.GetDepots()), !slices.ContainsFunc(depots, isUndrained)
+	wereAllDraining := !slices.ContainsFunc(depots, isUndrained)
 	for index, depot := range depots {
 		switch {
 		case t.PredatesFormat(6):
@@ -63,20 +63,25 @@ func (t *Transaction) setDraining(request *pb.SetDrainingRequest, isTaskCancella
 	if err != nil || t.PredatesFormat(5) {
 		return 0, err
 	}
-	return t.updateDrainTasks(request, depots)
+	return t.updateDrainTasks(request, reason, depots)
 }
 
 func isUndrained(depot replication.Depot) bool { return !depot.Draining }
 
-func getDrainReason(selection *pb.DepotSelection) replication.DrainReasons {
+// getDrainReason takes a drain for a retirement only if its requester is the selected depot.
+func getDrainReason(selection *pb.DepotSelection, requester string) replication.DrainReasons {
 	switch {
 	case selection.GetSite() != "":
 		return replication.DrainOfSite
-	case selection.GetNodeName() != "":
+	case selection.GetNodeName() != "" && selection.GetNodeName() == requester:
 		return replication.DrainForRetirement
 	default:
 		return replication.DrainOfDepot
 	}
+}
+
+func getTaskDrainReason(task *pb.TaskRecord) replication.DrainReasons {
+	return getDrainReason(task.GetDepots(), task.GetOwner())
 }
 
 // addDrainReason takes a drain without a recorded reason for one of the depot, unless isRepeated: all selected depots were draining.
@@ -88,9 +93,9 @@ func addDrainReason(depot replication.Depot, reason replication.DrainReasons, is
 	return depot
 }
 
-// lacksDrainReason reports whether the drain of selection has ended for depot, or has never covered it.
-func lacksDrainReason(depot replication.Depot, selection *pb.DepotSelection) bool {
-	return !depot.Draining || depot.DrainReasons != 0 && depot.DrainReasons&getDrainReason(selection) == 0
+// lacksDrainReason reports whether the drain of task has ended for depot, or has never covered it.
+func lacksDrainReason(depot replication.Depot, task *pb.TaskRecord) bool {
+	return !depot.Draining || depot.DrainReasons != 0 && depot.DrainReasons&getTaskDrainReason(task) == 0
 }
 
 // ExtendOpenDrains drains the depots that have joined the site or the node of an open drain, which could otherwise never end.
@@ -106,8 +111,8 @@ func (t *Transaction) ExtendOpenDrains() error {
 		}
 		depots, _ := t.Depots().Select(task.GetDepots()) // all may have moved to another site
 		for _, depot := range depots {
-			if lacksDrainReason(depot, task.GetDepots()) {
-				t.WriteDepot(addDrainReason(depot, getDrainReason(task.GetDepots()), false))
+			if lacksDrainReason(depot, task) {
+				t.WriteDepot(addDrainReason(depot, getTaskDrainReason(task), false))
 			}
 		}
 	}
@@ -115,14 +120,14 @@ func (t *Transaction) ExtendOpenDrains() error {
 }
 
 // updateDrainTasks gives a drain of depots a task, unless it has one, or cancels the tasks of those that the request has ended.
-func (t *Transaction) updateDrainTasks(request *pb.SetDrainingRequest, depots []replication.Depot) (taskID uint64, _ error) {
+func (t *Transaction) updateDrainTasks(request *pb.SetDrainingRequest, reason replication.DrainReasons, depots []replication.Depot) (taskID uint64, _ error) {
 	for task, err := range t.ScanTasks(0, true) {
 		if err == nil && task.GetKind() == pb.TaskKind_TASK_KIND_DRAIN {
-			if request.GetDraining() && proto.Equal(task.GetDepots(), request.GetDepots()) {
+			if request.GetDraining() && proto.Equal(task.GetDepots(), request.GetDepots()) && (t.PredatesFormat(6) || getTaskDrainReason(task) == reason) {
 				return task.GetId(), nil
 			}
 			drained, _ := t.Depots().Select(task.GetDepots())
-			if !request.GetDraining() && slices.ContainsFunc(drained, func(depot replication.Depot) bool { return lacksDrainReason(depot, task.GetDepots()) }) {
+			if !request.GetDraining() && slices.ContainsFunc(drained, func(depot replication.Depot) bool { return lacksDrainReason(depot, task) }) {
 				err = t.endTask(task, pb.TaskState_TASK_STATE_CANCELLED)
 			}
 		}

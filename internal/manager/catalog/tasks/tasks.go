@@ -165,7 +165,7 @@ func (t *Transaction) CancelTask(request *pb.CancelTaskRequest) error {
 	case IsRuleTask(task):
 		return core.Reject(connect.CodeFailedPrecondition, `task %d belongs to a rule; "depotfs rule rm" ends a rule`, task.GetId())
 	case task.GetKind() == pb.TaskKind_TASK_KIND_DRAIN:
-		_, err := t.setDraining(&pb.SetDrainingRequest{Depots: task.GetDepots()}, true)
+		_, err := t.setDraining(&pb.SetDrainingRequest{Depots: task.GetDepots()}, getTaskDrainReason(task), true)
 		return err
 	case task.GetKind() == pb.TaskKind_TASK_KIND_AUGMENT:
 		task.State, task.Progress.WaitReason, task.Progress.BytesPerSecond = pb.TaskState_TASK_STATE_CANCELLING, "", 0
