@@ -66,6 +66,119 @@ func TestExpiryRemovesTheDirectoriesThatItEmpties(t *testing.T) {
 	require.NoError(t, s.restore("/runs/1/a/file", ""))
 }
 
+// openTreeUpload starts an upload that saves the directory root.
+func (s session) openTreeUpload(root string, retention time.Duration) session {
+	request := &pb.OpenUploadRequest{Root: []byte(root), Policy: &pb.Policy{RetentionNanos: int64(retention)}}
+	response, err := s.OpenUpload(s.ctx, request, 1<<40)
+	require.NoError(s.t, err)
+	s.token = response.GetToken()
+	return s
+}
+
+func (s session) saveSymlink(path string) {
+	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_SYMLINK, LinkTarget: []byte("target")}
+	s.mustSaveFile(&pb.FileUpdate{Path: []byte(path), Commit: &pb.FileCommit{Attributes: attributes}})
+}
+
+func TestExpirySparesEntriesThatWereSavedWithoutARetention(t *testing.T) {
+	s := startSession(t)
+	s.openTreeUpload("/put", time.Minute).saveOneExtentFiles("/put/scratch/file")
+	s.saveOneExtentFiles("/set/file")
+	require.NoError(t, s.setRetention("/set", time.Minute))
+	s.saveSymlink("/put/link")
+	s.saveSymlink("/set/link")
+	s.openTreeUpload("/put", time.Minute).saveSymlink("/put/link")
+	require.NoError(t, s.moveTree("/set", "/renamed"))
+	s.expireAfter(time.Hour)
+	require.Equal(t, []string{"/put/", "/put/link", "/renamed/", "/renamed/link"}, s.listSortKeys())
+}
+
+func TestTreeOfSeveralUploadsExpiresWithItsLastFile(t *testing.T) {
+	s := startSession(t)
+	s.openTreeUpload("/runs/42", time.Minute).saveOneExtentFiles("/runs/42/a/file")
+	later := s.openTreeUpload("/runs/42", 2*time.Minute)
+	later.saveOneExtentFiles("/runs/42/b/file")
+	later.saveSymlink("/runs/42/link")
+	s.expireAfter(time.Hour)
+	s.expireAfter(time.Hour)
+	require.Equal(t, []string{"/runs/"}, s.listSortKeys())
+}
+
+func TestNeverOutlastsASaveWithoutARetention(t *testing.T) {
+	s := startSession(t)
+	s.saveOneExtentFiles("/touched", "/overwritten", "/expiring")
+	require.NoError(t, s.setRetention("/", 0))
+	require.NoError(t, s.setRetention("/expiring", time.Minute))
+	s.renewRetention("/expiring", 0)
+	s.renewRetention("/touched", 0)
+	s.saveOneExtentFiles("/overwritten")
+	require.NoError(t, s.setPolicy("/", &pb.PolicyChange{RetentionNanos: new(int64(time.Minute)), KeepsChosenRetention: true}, 1<<20))
+	s.expireAfter(time.Hour)
+	require.Equal(t, []string{"/overwritten", "/touched"}, s.listSortKeys())
+}
+
+func TestStagedVersionInheritsALongerLife(t *testing.T) {
+	s := startSession(t)
+	p := s.startExpiringPublisher(time.Minute)
+	p.publish("/run/plt", "a=1")
+	seal := p.stage("/run/plt", "a=1", "b=1")
+	require.NoError(t, s.setRetention("/run/plt", 0))
+	p.requireSeal(pb.OutputState_OUTPUT_STATE_PUBLISHED, "/run/plt", seal)
+	s.expireAfter(time.Hour)
+	require.Len(t, s.listTexts("/run/plt"), 2)
+}
+
+func TestTaskCoversAFileThatIsChangedAfterARenameOfItsTree(t *testing.T) {
+	s := startSession(t)
+	s.saveOneExtentFiles("/run/file")
+	id := s.startAugment("/run", &pb.PolicyChange{Replicas: 4})
+	require.NoError(t, s.moveTree("/run", "/renamed"))
+	require.NoError(t, s.changeAccess(&pb.ChangeAccessRequest{Path: []byte("/renamed/file"), ModeChanges: []*pb.ModeChange{{ClearBits: 0o077}}}))
+	s.applyTask(id)
+	s.requirePlacement("/renamed/file", 4)
+}
+
+func TestWithdrawnReplicasPassToAnotherReaderOnlyWithinTheQuota(t *testing.T) {
+	s := startSession(t)
+	s.saveOneExtentFiles("/run/a", "/run/b")
+	bob, carol := s.switchUser("bob"), s.switchUser("carol")
+	s.addGroup("readers", "carol")
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_SetQuota{SetQuota: &pb.SetQuotaRequest{Name: "carol", QuotaBytes: 3 * catalogtest.ExtentLength}}})
+	bob.applyTask(bob.startAugment("/run", &pb.PolicyChange{Replicas: 5}))
+	carol.applyTask(carol.startAugment("/run", &pb.PolicyChange{Replicas: 5}))
+	id := bob.startTask(pb.TaskKind_TASK_KIND_TRIM, "/run", &pb.PolicyChange{Trim: true, Replicas: 3})
+	bob.applyTask(id)
+	s.requirePlacement("/run/a", 5)
+	s.requirePlacement("/run/b", 3)
+	require.Len(t, collectAll(t, s.GetView().ScanTaskContents(s.getTask(id), 0)), 2)
+}
+
+func TestTrimKeepsOnlyWhatALaterAugmentAskedFor(t *testing.T) {
+	s := startSession(t)
+	s.saveOneExtentFiles("/run/pinned", "/run/raised")
+	s.applyTask(s.startAugment("/run", &pb.PolicyChange{Replicas: 5}))
+	id, bob := s.startTask(pb.TaskKind_TASK_KIND_TRIM, "/run", &pb.PolicyChange{Trim: true}), s.switchUser("bob")
+	bob.applyTask(bob.startAugment("/run/pinned", &pb.PolicyChange{Sites: []string{"site-01"}}))
+	bob.applyTask(bob.startAugment("/run/raised", &pb.PolicyChange{Replicas: 4}))
+	s.applyTask(id)
+	s.requirePlacement("/run/pinned", 3, "site-01")
+	s.requirePlacement("/run/raised", 4)
+}
+
+func TestPrivateSuccessorDropsAReadersAddition(t *testing.T) {
+	s := startSession(t)
+	s.saveOneExtentFiles("/saved", "/moved")
+	bob := s.switchUser("bob")
+	bob.applyTask(bob.startAugment("/", &pb.PolicyChange{}))
+	for _, path := range []string{"/saved", "/private"} {
+		update := catalogtest.NewFile(path, 2)
+		update.Commit.Attributes.Mode = 0o600
+		s.mustSaveFile(update)
+	}
+	require.NoError(t, s.moveTree("/private", "/moved"))
+	require.Zero(t, s.getUsage("bob"))
+}
+
 func TestRepeatedRetentionCanKeepWhatWasChosen(t *testing.T) {
 	s := startSession(t)
 	s.saveOneExtentFiles("/run/expiring", "/run/kept")

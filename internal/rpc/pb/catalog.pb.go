@@ -2854,6 +2854,7 @@ type EntryRecord struct {
 	ModeSentBy                uint64                 `protobuf:"varint,10,opt,name=mode_sent_by,json=modeSentBy,proto3" json:"mode_sent_by,omitempty"`                                                   // the upload whose source has the entry's mode; zero once anything else has chosen the mode
 	ModeSource                uint32                 `protobuf:"fixed32,11,opt,name=mode_source,json=modeSource,proto3" json:"mode_source,omitempty"`                                                    // CRC-32 of the source of the last upload that saved the entry
 	RestoreRevision           uint64                 `protobuf:"varint,12,opt,name=restore_revision,json=restoreRevision,proto3" json:"restore_revision,omitempty"`                                      // at which the entry last left the trash, which voids an earlier expiry
+	HasRetention              bool                   `protobuf:"varint,13,opt,name=has_retention,json=hasRetention,proto3" json:"has_retention,omitempty"`                                               // a directory or symlink that expires with the last file of its tree
 	ArrivalTimeUnixNanos      int64                  `protobuf:"fixed64,20,opt,name=arrival_time_unix_nanos,json=arrivalTimeUnixNanos,proto3" json:"arrival_time_unix_nanos,omitempty"`                  // as in File, without the directories above
 	AccessChangeTimeUnixNanos int64                  `protobuf:"fixed64,21,opt,name=access_change_time_unix_nanos,json=accessChangeTimeUnixNanos,proto3" json:"access_change_time_unix_nanos,omitempty"` // as in File
 	HasProvisionalGroup       bool                   `protobuf:"varint,50,opt,name=has_provisional_group,json=hasProvisionalGroup,proto3" json:"has_provisional_group,omitempty"`                        // the entry has a temporary name, and gets the group of its final name at the rename
@@ -2975,6 +2976,13 @@ func (x *EntryRecord) GetRestoreRevision() uint64 {
 		return x.RestoreRevision
 	}
 	return 0
+}
+
+func (x *EntryRecord) GetHasRetention() bool {
+	if x != nil {
+		return x.HasRetention
+	}
+	return false
 }
 
 func (x *EntryRecord) GetArrivalTimeUnixNanos() int64 {
@@ -4095,6 +4103,7 @@ type RequestRevisions struct {
 	MinReplicas   uint64                 `protobuf:"varint,4,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
 	Augment       uint64                 `protobuf:"varint,5,opt,name=augment,proto3" json:"augment,omitempty"`
 	Trim          uint64                 `protobuf:"varint,6,opt,name=trim,proto3" json:"trim,omitempty"`
+	IsPermanent   bool                   `protobuf:"varint,7,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"` // the last request for a retention was "never"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4169,6 +4178,13 @@ func (x *RequestRevisions) GetTrim() uint64 {
 		return x.Trim
 	}
 	return 0
+}
+
+func (x *RequestRevisions) GetIsPermanent() bool {
+	if x != nil {
+		return x.IsPermanent
+	}
+	return false
 }
 
 type UploadRecord struct {
@@ -5458,7 +5474,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	" \x01(\bR\tforgotten\x12'\n" +
 	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\x12\x16\n" +
 	"\x06absent\x18\f \x01(\bR\x06absent\x12#\n" +
-	"\rdrain_reasons\x18\r \x01(\rR\fdrainReasons\"\xa5\x05\n" +
+	"\rdrain_reasons\x18\r \x01(\rR\fdrainReasons\"\xca\x05\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -5477,7 +5493,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"modeSentBy\x12\x1f\n" +
 	"\vmode_source\x18\v \x01(\aR\n" +
 	"modeSource\x12)\n" +
-	"\x10restore_revision\x18\f \x01(\x04R\x0frestoreRevision\x125\n" +
+	"\x10restore_revision\x18\f \x01(\x04R\x0frestoreRevision\x12#\n" +
+	"\rhas_retention\x18\r \x01(\bR\fhasRetention\x125\n" +
 	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\x12@\n" +
 	"\x1daccess_change_time_unix_nanos\x18\x15 \x01(\x10R\x19accessChangeTimeUnixNanos\x122\n" +
 	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\x120\n" +
@@ -5611,14 +5628,15 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fraising_task_id\x18\xfc\x02 \x01(\x04R\rraisingTaskId\x12/\n" +
 	"\x13former_min_replicas\x18\xfd\x02 \x01(\rR\x11formerMinReplicas\x12:\n" +
 	"\trevisions\x18\x0e \x01(\v2\x1c.depotfs.v1.RequestRevisionsR\trevisions\x12*\n" +
-	"\x11retention_root_id\x18\x0f \x01(\x04R\x0fretentionRootId\"\xb1\x01\n" +
+	"\x11retention_root_id\x18\x0f \x01(\x04R\x0fretentionRootId\"\xd4\x01\n" +
 	"\x10RequestRevisions\x12\x1a\n" +
 	"\bcreation\x18\x01 \x01(\x04R\bcreation\x12\x12\n" +
 	"\x04save\x18\x02 \x01(\x04R\x04save\x12\x1c\n" +
 	"\tretention\x18\x03 \x01(\x04R\tretention\x12!\n" +
 	"\fmin_replicas\x18\x04 \x01(\x04R\vminReplicas\x12\x18\n" +
 	"\aaugment\x18\x05 \x01(\x04R\aaugment\x12\x12\n" +
-	"\x04trim\x18\x06 \x01(\x04R\x04trim\"\xab\x06\n" +
+	"\x04trim\x18\x06 \x01(\x04R\x04trim\x12!\n" +
+	"\fis_permanent\x18\a \x01(\bR\visPermanent\"\xab\x06\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -31,6 +32,8 @@ type Entry struct {
 	RelativeLinkRevision core.Revision
 	// RestoreRevision is the last revision that took the entry out of the trash, by itself or in a tree.
 	RestoreRevision core.Revision
+	// HasRetention marks a directory or symlink that expires with the last file of its tree. See [Transaction.SavesWithRetention].
+	HasRetention bool
 	// ArrivalTimeUnixNanos and AccessChangeTimeUnixNanos are as in [pb.File].
 	ArrivalTimeUnixNanos, AccessChangeTimeUnixNanos int64
 
@@ -171,6 +174,7 @@ func NewEntry(record *pb.EntryRecord) Entry {
 		Output:              record.GetOutput(),
 		RunUpload:           core.UploadID(record.GetRunUploadId()),
 		RestoreRevision:     core.Revision(record.GetRestoreRevision()),
+		HasRetention:        record.GetHasRetention(),
 	}
 }
 
@@ -178,6 +182,10 @@ func NewEntry(record *pb.EntryRecord) Entry {
 func (t *Transaction) SetEntryRow(entry Entry) {
 	if !t.PredatesFormat(5) && entry.MayBecomeOnlyCopy() || !t.PredatesFormat(6) && t.PredatesLastEpoch(entry) && entry.HasLocalSource() {
 		t.GetTreeChange(entry.Parent).HasOnlyCopy = true
+	}
+	// A row that took an ancestor's LinkRevision would look as if it had been moved by itself.
+	if !t.PredatesFormat(6) && entry.Above != nil && entry.LinkRevision == entry.Above.LinkRevision && entry.LinkRevision != t.Revision() {
+		entry.LinkRevision = cmp.Or(t.ReadOwnLinkRevision(entry), entry.LinkRevision)
 	}
 	t.SetMessage(EncodeEntryKey(entry.Parent, entry.GetSortName()), t.EncodeEntry(entry))
 }
@@ -200,6 +208,7 @@ func (t *Transaction) EncodeEntry(entry Entry) *pb.EntryRecord {
 		Output:              entry.Output,
 		RunUploadId:         uint64(entry.RunUpload),
 		RestoreRevision:     uint64(entry.RestoreRevision),
+		HasRetention:        entry.HasRetention,
 	}
 	if entry.IsDirectory() || entry.LinkRevision != entry.Revision && !t.PredatesFormat(3) {
 		record.LinkRevision, record.ModePendingFrom = uint64(entry.LinkRevision), uint64(entry.ModePendingFrom)

@@ -81,9 +81,9 @@ func (t *Transaction) UpdateEntry(previous, updated Entry) {
 	t.RecordChange(changelog.Change{Kind: changelog.TreeExposed, Path: updated.Path})
 }
 
-// ReadOwnLinkRevision returns the revision at which a directory got its name in its parent, or zero if it has no row.
-func (t *Transaction) ReadOwnLinkRevision(directory Entry) core.Revision {
-	stored, _, err := t.GetChild(NewRootEntry(directory.Parent), directory.Name, true)
+// ReadOwnLinkRevision returns the revision at which an entry got its name in its parent, or zero if it has no row.
+func (t *Transaction) ReadOwnLinkRevision(entry Entry) core.Revision {
+	stored, _, err := t.GetChild(NewRootEntry(entry.Parent), entry.Name, entry.IsDirectory())
 	t.WriteErr = cmp.Or(t.WriteErr, err)
 	return stored.LinkRevision
 }

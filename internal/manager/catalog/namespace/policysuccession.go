@@ -22,15 +22,24 @@ func (t *Transaction) InheritPolicies(replaced, successor Entry) error {
 	return t.inheritTreePolicies(replaced, successor, new(MaxSuccessionEntries))
 }
 
-// InheritLaterPolicy gives a staged file what a task has added to the policy of its predecessor since it was staged.
+// InheritLaterPolicy gives a staged file what a task has added to the policy or the life of its predecessor since it was staged.
 func (t *Transaction) InheritLaterPolicy(replaced, staged Entry) error {
 	if !replaced.IsFile() || !staged.IsFile() || t.PredatesFormat(6) {
 		return nil
 	}
 	former, formerErr := t.RequireContent(replaced.Content)
 	content, err := t.RequireContent(staged.Content)
-	if err := cmp.Or(formerErr, err); err != nil || former.PolicyVersion <= content.PolicyVersion {
+	if err := cmp.Or(formerErr, err); err != nil {
 		return err
+	}
+	hasNewPolicy, expiresAt := former.PolicyVersion > content.PolicyVersion, replaced.GetExpiryTime(former)
+	if former.Revisions.Retention > content.Revisions.GetLastSave() && (expiresAt == 0 || content.ExpiresAt != 0 && expiresAt > content.ExpiresAt) {
+		content.Policy.Retention, content.Revisions.IsPermanent = former.Policy.Retention, former.Revisions.IsPermanent
+		t.SetExpiryTime(&content, expiresAt)
+		t.WriteContent(&content)
+	}
+	if !hasNewPolicy {
+		return nil
 	}
 	return t.inheritFilePolicy(replaced, staged)
 }
@@ -66,7 +75,7 @@ func (t *Transaction) inheritFilePolicy(replacedEntry, successor Entry) error {
 	content, replaced := original.WithoutRulePins(), replaced.WithoutRulePins()
 	if err == nil {
 		replaced.Size = 0 // it has left its path, so no refund is still to come
-		replaced, err = t.WithdrawRefusedAdditions(&replacedEntry, replaced, content.Size)
+		replaced, err = t.WithdrawRefusedAdditions(&replacedEntry, replaced, successor)
 	}
 	if err != nil {
 		return err

@@ -13,14 +13,14 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/replication"
 )
 
-// WithdrawRefusedAdditions returns replaced, the content of entry, without the additions of other users that a successor of the
-// given size cannot inherit. It writes no content.
-func (t *Transaction) WithdrawRefusedAdditions(entry *Entry, replaced replication.Content, size int64) (replication.Content, error) {
+// WithdrawRefusedAdditions returns replaced, the content of entry, without the additions of other users that successor
+// cannot inherit. It writes no content.
+func (t *Transaction) WithdrawRefusedAdditions(entry *Entry, replaced replication.Content, successor Entry) (replication.Content, error) {
 	for _, addition := range replaced.Additions {
 		if addition.User == t.Caller.GetName() || t.PredatesFormat(4) {
 			continue
 		}
-		switch err := t.checkInheritedAddition(entry, replaced, addition, size); {
+		switch err := t.checkInheritedAddition(entry, replaced, addition, successor); {
 		case err == nil:
 			continue
 		case connect.CodeOf(err) != connect.CodeResourceExhausted && connect.CodeOf(err) != connect.CodePermissionDenied:
@@ -28,7 +28,10 @@ func (t *Transaction) WithdrawRefusedAdditions(entry *Entry, replaced replicatio
 		}
 		trim := replication.PolicyChange{IsTrim: true}
 		if policy, err := trim.WithdrawAddition(replaced, addition.User); err == nil {
-			replaced.SetSharedPolicy(policy, addition.User, trim)
+			resized, quotas := replaced, t.NewQuotaLedger(t.Charges.Accounts)
+			resized.Size = successor.Size
+			resized.SetSharedPolicy(policy, addition.User, trim, quotas)
+			replaced.Policy, replaced.Additions, t.WriteErr = resized.Policy, resized.Additions, cmp.Or(t.WriteErr, quotas.Err)
 		}
 		// The file's owner is charged for the replicas that others' pins still need.
 		replaced.Additions = slices.DeleteFunc(slices.Clone(replaced.Additions), func(other accounting.ReplicaAddition) bool { return other.User == addition.User })
@@ -36,8 +39,9 @@ func (t *Transaction) WithdrawRefusedAdditions(entry *Entry, replaced replicatio
 	return replaced, nil
 }
 
-// checkInheritedAddition fails if the addition's user may not read entry or lacks the quota, or may not write it and the pool lacks the space.
-func (t *Transaction) checkInheritedAddition(entry *Entry, replaced replication.Content, addition accounting.ReplicaAddition, size int64) error {
+// checkInheritedAddition fails if the addition's user may not read entry or successor, lacks the quota, or may not write it and the pool lacks the space.
+func (t *Transaction) checkInheritedAddition(entry *Entry, replaced replication.Content, addition accounting.ReplicaAddition, successor Entry) error {
+	size := successor.Size
 	if size > replaced.Size {
 		if err := t.PropagateChanges(); err != nil {
 			return err
@@ -51,7 +55,10 @@ func (t *Transaction) checkInheritedAddition(entry *Entry, replaced replication.
 		return nil
 	}
 	access, err := t.NewUserAccess(addition.User)
-	if access.ignoresRestore = true; err != nil || access.MayWrite(*entry) {
+	if access.ignoresRestore, successor.Above = true, entry.Above; err == nil && !access.MayWrite(successor) {
+		err = access.CheckRead(successor)
+	}
+	if err != nil || access.MayWrite(*entry) {
 		return err
 	} else if err := cmp.Or(access.CheckRead(*entry), t.PropagateChanges()); err != nil {
 		return err
@@ -75,6 +82,12 @@ func (t *Transaction) checkInheritedAddition(entry *Entry, replaced replication.
 		t.Charges.Space.Live, admission.NewDemand(upload.Policy, -min(upload.GetReservedBytes(), t.InsertedBytes)),
 		admission.NewDemand(added, addedBytes), admission.NewDemand(base, -addedBytes),
 	))
+}
+
+// SavesWithRetention reports whether a new child of parent is the root of an upload with a retention, or is saved by one in such a tree.
+func (t *Transaction) SavesWithRetention(parent Entry, name string) bool {
+	upload := t.Saving.Upload
+	return upload.Policy.Retention > 0 && !t.PredatesFormat(6) && (parent.HasRetention || core.JoinPath(parent.Path, name) == upload.Root)
 }
 
 // GetExpiryTime returns when the entry's content expires, or zero for never. A restore voids an earlier expiry without rewriting the contents.

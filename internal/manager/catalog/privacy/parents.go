@@ -79,7 +79,7 @@ func (t *Transaction) chooseModeSender() core.UploadID {
 func (t *Transaction) CreateParents(destination Target, modTimeSeconds int64) namespace.Entry {
 	parent := destination.Ancestor
 	for _, missing := range destination.MissingParents {
-		missing.Attributes.ModTimeSeconds = modTimeSeconds
+		missing.Attributes.ModTimeSeconds, missing.HasRetention = modTimeSeconds, t.SavesWithRetention(parent, missing.Name)
 		parent = t.CreateEntry(parent, missing.Name, missing)
 	}
 	return parent

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -114,7 +115,13 @@ func (c PolicyChange) IsWithdrawn(content Content, user string) bool {
 	if c.Replicas == 0 && len(c.Sites) == 0 {
 		return own.Replicas == 0
 	}
-	return content.Policy.TargetReplicas <= cmp.Or(c.Replicas, core.MaxReplicas) && len(exnode.SubtractSites(c.Sites, own.PinnedSites)) == len(c.Sites)
+	maxTarget := cmp.Or(c.Replicas, core.MaxReplicas)
+	for _, other := range content.Additions { // to whom the withdrawn replicas may have passed
+		if other.User != user {
+			maxTarget = max(maxTarget, other.RequestedTarget)
+		}
+	}
+	return content.Policy.TargetReplicas <= maxTarget && len(exnode.SubtractSites(c.Sites, own.PinnedSites)) == len(c.Sites)
 }
 
 // EncodeAdditions converts additions to messages.
@@ -157,9 +164,35 @@ func intersectSites(sites, others []exnode.Site) []exnode.Site {
 	return exnode.SubtractSites(sites, exnode.SubtractSites(sites, others))
 }
 
+// QuotaLedger sums the bytes that pass to each user during one command.
+type QuotaLedger struct {
+	reader  *Reader
+	charges map[string]accounting.Account
+	Err     error // the first read error
+}
+
+// NewQuotaLedger starts from charges that are not stored yet, which may be nil.
+func (r *Reader) NewQuotaLedger(charges map[string]accounting.Account) *QuotaLedger {
+	ledger := &QuotaLedger{reader: r, charges: map[string]accounting.Account{}}
+	maps.Copy(ledger.charges, charges)
+	return ledger
+}
+
+// tryCharge adds byteCount to the charges of user, unless that exceeds the quota.
+func (l *QuotaLedger) tryCharge(user string, byteCount int64) bool {
+	sum := l.charges[user].Add(accounting.Account{DataBytes: byteCount})
+	err := l.reader.CheckQuota(user, sum)
+	if err == nil {
+		l.charges[user] = sum
+	} else if connect.CodeOf(err) != connect.CodeResourceExhausted {
+		l.Err = cmp.Or(l.Err, err)
+	}
+	return err == nil
+}
+
 // SetSharedPolicy is SetPolicy for an augment, or for the trim of a reader. Each user who
 // asks for a pin that another has added is credited with it, and it lasts until all have withdrawn it.
-func (c *Content) SetSharedPolicy(policy exnode.Policy, user string, change PolicyChange) {
+func (c *Content) SetSharedPolicy(policy exnode.Policy, user string, change PolicyChange, quotas *QuotaLedger) {
 	changedPins := change.Sites
 	if change.IsTrim {
 		changedPins = exnode.SubtractSites(c.Policy.PinnedSites, policy.PinnedSites)
@@ -176,8 +209,8 @@ func (c *Content) SetSharedPolicy(policy exnode.Policy, user string, change Poli
 			own.PinnedSites = slices.Concat(own.PinnedSites, sharedPins)
 		}
 	})
-	for _, other := range former { // a withdrawn replica passes to a user who has asked for that many
-		if other.User != user && other.RequestedTarget > policy.TargetReplicas {
+	for _, other := range former { // a withdrawn replica passes to a user who has asked for that many, and has the quota
+		if count := other.RequestedTarget - policy.TargetReplicas; other.User != user && count > 0 && quotas.tryCharge(other.User, int64(count)*c.Size) {
 			policy.TargetReplicas = other.RequestedTarget
 			c.SetPolicy(policy, other.User)
 		}
@@ -212,7 +245,7 @@ func (c *Content) RecordAugment(user string, start core.Revision, change PolicyC
 
 // WithdrawTaskAddition takes back as much of added as user is still credited with, and has not asked for again since start.
 // The target stays at k or above.
-func (c *Content) WithdrawTaskAddition(user string, start core.Revision, added accounting.ReplicaAddition) {
+func (c *Content) WithdrawTaskAddition(user string, start core.Revision, added accounting.ReplicaAddition, quotas *QuotaLedger) {
 	policy, own := c.Policy, c.GetAddition(user)
 	if own.RequestRevision > start {
 		keptSites := intersectSites(added.PinnedSites, own.RequestedSites)
@@ -221,7 +254,7 @@ func (c *Content) WithdrawTaskAddition(user string, start core.Revision, added a
 	}
 	policy.PinnedSites = exnode.SubtractSites(policy.PinnedSites, intersectSites(added.PinnedSites, own.PinnedSites))
 	policy.TargetReplicas = max(policy.TargetReplicas-min(added.Replicas, own.Replicas), policy.MinReplicas, len(policy.PinnedSites))
-	c.SetSharedPolicy(policy, user, PolicyChange{IsTrim: true})
+	c.SetSharedPolicy(policy, user, PolicyChange{IsTrim: true}, quotas)
 }
 
 // CountUncreditedReplicas counts the replicas above k that belong to no addition, for which the content's owner is charged.

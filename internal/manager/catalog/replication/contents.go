@@ -27,7 +27,7 @@ type Content struct {
 	ExtentCount int64
 	Policy      exnode.Policy // Retention is the period requested at upload
 	ExpiresAt   core.Time     // when the file is removed; zero means never
-	// RetentionRoot is the tree for which the retention was requested, or zero. Its directories expire with their last file.
+	// RetentionRoot is the tree on which a task has set the retention, or zero. Its directories expire with their last file.
 	RetentionRoot core.DirectoryID
 	// Version is the revision of the last change to the content, its policy or its replicas.
 	Version exnode.Version

@@ -47,6 +47,9 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 		if err := s.PreserveOnlyCopy(&destination, commit); err != nil {
 			return err
 		}
+		if existing != nil && s.upload.Policy.Retention == 0 {
+			existing.HasRetention = false
+		}
 		if entry, err = s.PutEntry(destination, entry); err != nil || existing != nil && existing.IsDirectory() {
 			return err
 		}
@@ -94,7 +97,7 @@ func (t *Transaction) inheritPolicy(content *replication.Content, commit *pb.Fil
 	}
 	replaced, err := t.getReplacedContent(predecessor)
 	if err == nil {
-		replaced, err = t.WithdrawRefusedAdditions(predecessor, replaced, commit.GetSize())
+		replaced, err = t.WithdrawRefusedAdditions(predecessor, replaced, t.describeSuccessor(predecessor, commit, commit.GetSize()))
 	}
 	if err == nil && replaced.ID != 0 {
 		t.reportLostExpiry(replaced, content.Policy)
@@ -106,6 +109,11 @@ func (t *Transaction) inheritPolicy(content *replication.Content, commit *pb.Fil
 		return replication.Content{}, err
 	}
 	return replaced, err
+}
+
+// describeSuccessor returns the owner, group, mode and size of the file that commit saves in place of replaced, which may be nil.
+func (t *Transaction) describeSuccessor(replaced *namespace.Entry, commit *pb.FileCommit, size int64) namespace.Entry {
+	return namespace.Entry{Attributes: chooseAttributes(commit, replaced), Owner: t.Caller.GetName(), Group: cmp.Or(replaced, &namespace.Entry{}).Group, Size: size}
 }
 
 // inheritRevisions accompanies the inheritance of the policy of replaced.
@@ -229,7 +237,7 @@ func (t *Transaction) publishContent(content *replication.Content, commit *pb.Fi
 		content.Revisions.Creation = t.Revision()
 	}
 	if content.Policy.Retention > 0 && !t.PredatesFormat(6) {
-		content.RetentionRoot = cmp.Or(t.findCreatedRoot(entry), unchanged.RetentionRoot)
+		content.RetentionRoot = unchanged.RetentionRoot
 		if t.Saving.IsStaged {
 			unchanged, err = t.findUnchangedPredecessor(*content, entry)
 		}
@@ -237,16 +245,6 @@ func (t *Transaction) publishContent(content *replication.Content, commit *pb.Fi
 	t.setRetention(content, content.Policy.Retention, unchanged)
 	t.LinkContent(content, entry)
 	return err
-}
-
-// findCreatedRoot returns the root directory of the upload that saves entry, or zero unless that upload has created it.
-func (t *Transaction) findCreatedRoot(entry namespace.Entry) core.DirectoryID {
-	for ancestor, upload := entry.Above, t.Saving.Upload; ancestor != nil; ancestor = ancestor.Above {
-		if ancestor.Path == upload.Root && ancestor.LinkRevision >= core.Revision(upload.ID) {
-			return ancestor.Directory
-		}
-	}
-	return 0
 }
 
 // findUnchangedPredecessor returns the content at the final path of a staged file, or the zero value if that has other bytes.
@@ -295,7 +293,7 @@ func (t *Transaction) setRetention(content *replication.Content, retention time.
 	}
 	var expiresAt core.Time
 	if content.Policy.Retention = retention; retention > 0 {
-		expiresAt = max(t.ComputeExpiryTime(retention), unchanged.ExpiresAt)
+		expiresAt, content.Revisions.IsPermanent = max(t.ComputeExpiryTime(retention), unchanged.ExpiresAt), false
 	}
 	t.SetExpiryTime(content, expiresAt)
 }

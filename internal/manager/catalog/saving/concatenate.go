@@ -32,7 +32,7 @@ func (t *Transaction) ConcatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if err != nil {
 		return nil, err
 	}
-	replaced, err := t.getContentReplacedBySources(destination.Existing, request.GetSources())
+	replaced, err := t.getContentReplacedBySources(destination.Existing, request.GetCommit(), request.GetSources())
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +177,7 @@ func (t *Transaction) appendExtents(content *replication.Content, source replica
 }
 
 // getContentReplacedBySources applies WithdrawRefusedAdditions to the content that a concatenation replaces.
-func (t *Transaction) getContentReplacedBySources(existing *namespace.Entry, sources []*pb.ConcatenateRequest_Source) (replication.Content, error) {
+func (t *Transaction) getContentReplacedBySources(existing *namespace.Entry, commit *pb.FileCommit, sources []*pb.ConcatenateRequest_Source) (replication.Content, error) {
 	replaced, err := t.getReplacedContent(existing)
 	if err != nil || len(replaced.Additions) == 0 {
 		return replaced, err
@@ -190,5 +190,5 @@ func (t *Transaction) getContentReplacedBySources(existing *namespace.Entry, sou
 		}
 		size += content.Size
 	}
-	return t.WithdrawRefusedAdditions(existing, replaced, size)
+	return t.WithdrawRefusedAdditions(existing, replaced, t.describeSuccessor(existing, commit, size))
 }

@@ -23,6 +23,7 @@ type PolicyEditor struct {
 
 	ifVersion *uint64
 	order     taskOrder
+	quotas    *replication.QuotaLedger // of the page that is being planned
 }
 
 // NewPolicyEditor returns the editor for a change. A nil caller is a manager, which may change any file.
@@ -64,6 +65,9 @@ func (e PolicyEditor) editFile(file namespace.File, onlineSites, ruleSites []exn
 			awaitedSites = slices.DeleteFunc(offlineSites, func(site exnode.Site) bool { return depotCounts[site] == 0 })
 		}
 		policy, err = e.change.TrimPolicy(file.Policy, usedSites, onlineSites, awaitedSites)
+		if len(e.change.Sites) == 0 && e.order.precedes(file.Revisions.Augment) {
+			policy = e.order.keepLaterAdditions(policy, file.Content)
+		}
 	case e.change.IsTrim:
 		policy, err = e.change.WithdrawAddition(file.Content, user)
 	case isWriter:
@@ -76,7 +80,7 @@ func (e PolicyEditor) editFile(file namespace.File, onlineSites, ruleSites []exn
 		content.SetPolicy(policy, e.caller.GetName())
 		content.Revisions.Trim = max(content.Revisions.Trim, e.order.start)
 	} else {
-		content.SetSharedPolicy(policy, e.caller.GetName(), e.change)
+		content.SetSharedPolicy(policy, e.caller.GetName(), e.change, e.quotas)
 	}
 	if user := e.caller.GetName(); !e.change.IsTrim && e.order.start != 0 {
 		coveredSites := exnode.SubtractSites(slices.Concat(completeSites, file.Policy.PinnedSites), file.GetAddition(user).PinnedSites)
@@ -132,6 +136,7 @@ func (p policyPage) listChanged() (contents []replication.Content) {
 
 func (e PolicyEditor) planPage(files core.Scan[namespace.File], onlineSiteNames []string) (page policyPage, _ error) {
 	onlineSites := pbconv.ConvertStrings[exnode.Site](onlineSiteNames)
+	e.quotas = e.reader.NewQuotaLedger(nil)
 	var rowCount int64
 	for file, err := range files {
 		if err != nil {
@@ -154,7 +159,7 @@ func (e PolicyEditor) planPage(files core.Scan[namespace.File], onlineSiteNames 
 		replication.ReplaceCharge(&pageCharges, &content, content.GetCharge())
 	}
 	page.cost = policyCost{pageCharges.Space.Live, pageCharges.Accounts[e.caller.GetName()].DataBytes}
-	return page, nil
+	return page, e.quotas.Err
 }
 
 func (e PolicyEditor) planFile(file namespace.File, onlineSites []exnode.Site) (policyEdit, error) {

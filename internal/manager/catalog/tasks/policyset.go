@@ -54,7 +54,7 @@ func (e PolicyEditor) setFilePolicy(file namespace.File, onlineSites []exnode.Si
 		content.SetPolicy(policy, e.caller.GetName())
 	}
 	if nanos := change.RetentionNanos; nanos != nil {
-		content.Revisions.Retention = e.order.start
+		content.Revisions.Retention, content.Revisions.IsPermanent = e.order.start, *nanos == 0 && e.order.start != 0
 		if content.Policy.Retention, content.ExpiresAt = time.Duration(*nanos), 0; *nanos > 0 {
 			content.ExpiresAt, content.RetentionRoot = e.reader.ComputeExpiryTime(content.Policy.Retention), e.order.root
 		}
@@ -81,7 +81,8 @@ func (t *Transaction) unmarkRaise(taskID uint64, id exnode.ContentID) error {
 
 // indexNewExpiry must precede the write of an edited content.
 func (t *Transaction) indexNewExpiry(edit policyEdit) {
-	if edit.isChanged && edit.isInOutput && !t.PredatesFormat(6) { // so that the publication of a staged version compares the two
+	isChanged := edit.isChanged || edit.after.Revisions.IsPermanent != edit.before.Revisions.IsPermanent
+	if isChanged && edit.isInOutput && !t.PredatesFormat(6) { // so that the publication of a staged version compares the two
 		t.GetTreeChange(edit.before.Directory).IsVisible = true
 	}
 	if edit.after.ExpiresAt == edit.before.ExpiresAt {

@@ -68,14 +68,33 @@ func (o taskOrder) covers(file namespace.File) bool {
 	return !o.precedes(revisions.Creation) && !isInherited && (isLaterSave || o.hasRemoval || !o.wasMoved(file))
 }
 
-// isOverridden reports whether a later request on content would have undone an augment or a trim.
+// isOverridden reports whether a later request on content would have undone an augment, or a trim of sites.
 func (o taskOrder) isOverridden(change replication.PolicyChange, content replication.Content) bool {
 	opposite, oppositeSites := content.Revisions.Trim, content.Policy.ExcludedSites
 	if change.IsTrim {
 		opposite, oppositeSites = content.Revisions.Augment, content.Policy.PinnedSites
 	}
 	namesOppositeSite := slices.ContainsFunc(change.Sites, func(site exnode.Site) bool { return slices.Contains(oppositeSites, site) })
-	return o.precedes(opposite) && (len(change.Sites) == 0 || namesOppositeSite)
+	return o.precedes(opposite) && (len(change.Sites) == 0 && !change.IsTrim || namesOppositeSite)
+}
+
+// keepLaterAdditions returns trimmed, the result of a trim without sites, with what later augments of content have asked for.
+func (o taskOrder) keepLaterAdditions(trimmed exnode.Policy, content replication.Content) exnode.Policy {
+	var pins []exnode.Site
+	target, requestedTarget := trimmed.TargetReplicas, 0
+	for _, addition := range content.Additions {
+		if o.precedes(addition.RequestRevision) {
+			pins, requestedTarget = slices.Concat(pins, exnode.SubtractSites(addition.PinnedSites, pins)), max(requestedTarget, addition.RequestedTarget)
+			if addition.RequestedTarget == 0 {
+				target += addition.Replicas
+			}
+		}
+	}
+	trimmed.TargetReplicas = min(content.Policy.TargetReplicas, max(target, requestedTarget, len(pins)))
+	pins = slices.Concat(pins, exnode.SubtractSites(trimmed.PinnedSites, pins))
+	dropped := exnode.SubtractSites(content.Policy.PinnedSites, pins[:min(len(pins), trimmed.TargetReplicas)])
+	trimmed.PinnedSites = exnode.SubtractSites(content.Policy.PinnedSites, dropped)
+	return trimmed
 }
 
 // narrowPolicySet removes from change what a later request has decided for file, and what would shorten the life of a later save.
@@ -87,7 +106,7 @@ func (e PolicyEditor) narrowPolicySet(file namespace.File) (replication.PolicyCh
 	if nanos := change.RetentionNanos; nanos != nil {
 		expiresAt := file.Entry.GetExpiryTime(file.Content)
 		shortensLife = e.reader.OutlivesRetention(expiresAt, time.Duration(*nanos))
-		isChosen := expiresAt != 0 || file.ExpiresAt == 0 && revisions.Retention > revisions.GetLastSave()
+		isChosen := expiresAt != 0 || file.ExpiresAt == 0 && revisions.IsPermanent
 		if order.precedes(revisions.Retention) || change.KeepsChosenRetention && isChosen || shortensLife && isLaterSave {
 			change.RetentionNanos, shortensLife = nil, false
 		}

@@ -298,7 +298,7 @@ func (t *Transaction) forgetTaskContents(task *pb.TaskRecord) error {
 	if err != nil {
 		return err
 	}
-	changed := map[exnode.ContentID]replication.Content{}
+	changed, quotas := map[exnode.ContentID]replication.Content{}, t.NewQuotaLedger(nil)
 	for _, row := range rows {
 		t.DeleteRow(encodeTaskContentKey(task.GetId(), row.id))
 		if task.GetChange().GetMinReplicas() > 0 {
@@ -316,13 +316,13 @@ func (t *Transaction) forgetTaskContents(task *pb.TaskRecord) error {
 					content = earlier
 				}
 				edited := content.WithoutRulePins()
-				edited.WithdrawTaskAddition(task.GetOwner(), getStartRevision(task), added)
+				edited.WithdrawTaskAddition(task.GetOwner(), getStartRevision(task), added, quotas)
 				changed[content.ID] = t.RestoreRulePins(edited, content)
 			}
 		}
 	}
 	compareIDs := func(a, b replication.Content) int { return cmp.Compare(a.ID, b.ID) }
-	switch err := t.WritePolicies(slices.SortedFunc(maps.Values(changed), compareIDs)); {
+	switch err := cmp.Or(quotas.Err, t.WritePolicies(slices.SortedFunc(maps.Values(changed), compareIDs))); {
 	case err != nil:
 		return err
 	case hasMore:

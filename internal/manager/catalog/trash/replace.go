@@ -47,6 +47,7 @@ func (t *Transaction) PutEntry(destination privacy.Target, entry namespace.Entry
 		return namespace.Entry{}, err
 	}
 	_, name := core.SplitPath(destination.Path)
+	entry.HasRetention = !entry.IsFile() && (existing == nil || existing.HasRetention) && t.SavesWithRetention(parent, name)
 	return t.CreateEntry(parent, name, entry), nil
 }
 

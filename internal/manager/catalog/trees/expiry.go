@@ -96,7 +96,7 @@ func (t *Transaction) expireContent(content replication.Content, outputs []*pb.E
 		return nil
 	}
 	t.Expired = append(t.Expired, unit)
-	if err := cmp.Or(t.Access.GroupsErr, t.trashExpiredEntry(unit)); err != nil || expired.RetentionRoot == 0 {
+	if err := cmp.Or(t.Access.GroupsErr, t.trashExpiredEntry(unit)); err != nil || t.PredatesFormat(6) {
 		return err
 	}
 	return t.trashEmptiedTree(unit, expired)
@@ -111,14 +111,27 @@ func (t *Transaction) trashExpiredEntry(entry namespace.Entry) error {
 	return t.MoveToTrash(entry, false, fileMarks...)
 }
 
-// trashEmptiedTree follows the expiry of unit, for the retention of content. It removes the outermost tree within the
-// RetentionRoot that has no file left, entry by entry, so that one restore of the tree brings back its files too.
-func (t *Transaction) trashEmptiedTree(unit namespace.Entry, content replication.Content) error {
-	var ancestors []namespace.Entry
-	for ancestor := unit.Above; len(ancestors) == 0 || ancestors[len(ancestors)-1].Directory != content.RetentionRoot; ancestor = ancestor.Above {
-		if ancestor == nil { // unit has been moved elsewhere
-			return nil
+// newPermanenceTest returns whether a directory or symlink must outlast unit, which expires with content.
+func newPermanenceTest(unit namespace.Entry, content replication.Content) func(namespace.Entry) bool {
+	root := unit.Above // nil if no task has set the retention, or unit has been moved elsewhere
+	for root != nil && root.Directory != content.RetentionRoot {
+		root = root.Above
+	}
+	return func(entry namespace.Entry) bool {
+		if root != nil && entry.LinkRevision == root.LinkRevision { // a move of the whole tree adds nothing to it
+			entry.LinkRevision = entry.RelativeLinkRevision
 		}
+		isCovered := root != nil && exnode.IsWithin(entry.Path, root.Path) && entry.LinkRevision <= content.Revisions.Retention
+		return !isCovered && (!entry.HasRetention || entry.RestoreRevision != 0)
+	}
+}
+
+// trashEmptiedTree follows the expiry of unit, for the retention of content. It removes the outermost tree that has
+// neither a file nor a permanent entry left, entry by entry, so that one restore of the tree brings back its files too.
+func (t *Transaction) trashEmptiedTree(unit namespace.Entry, content replication.Content) error {
+	isPermanent := newPermanenceTest(unit, content)
+	var ancestors []namespace.Entry
+	for ancestor := unit.Above; ancestor != nil && !isPermanent(*ancestor); ancestor = ancestor.Above {
 		ancestors = append(ancestors, *ancestor)
 	}
 	var emptied namespace.Entry
@@ -142,14 +155,14 @@ func (t *Transaction) trashEmptiedTree(unit namespace.Entry, content replication
 		return nil
 	}
 	entries, _, err := core.Collect(t.ScanTree(emptied, namespace.Walk{}), -1)
-	isLater := func(entry namespace.Entry) bool {
-		return entry.LinkRevision > max(content.Revisions.Retention, emptied.LinkRevision)
-	}
-	if isSetByTask := content.Revisions.Retention > content.Revisions.GetLastSave(); isSetByTask && slices.ContainsFunc(entries, isLater) {
-		return err
-	}
-	for _, entry := range slices.Backward(entries) {
-		err = cmp.Or(err, t.trashExpiredEntry(entry))
+	for _, ancestor := range slices.Backward(ancestors) {
+		entries = slices.DeleteFunc(entries, func(entry namespace.Entry) bool { return !exnode.IsWithin(entry.Path, ancestor.Path) })
+		if !slices.ContainsFunc(entries, isPermanent) {
+			for _, entry := range slices.Backward(entries) {
+				err = cmp.Or(err, t.trashExpiredEntry(entry))
+			}
+			break
+		}
 	}
 	return err
 }

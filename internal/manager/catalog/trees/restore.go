@@ -148,9 +148,10 @@ func (t *Transaction) isOtherUserOverQuota(user string) (bool, error) {
 // withdrawAdditionsBelow trims what user has added to other users' files, until half of the command's work is done.
 func (t *Transaction) withdrawAdditionsBelow(root namespace.Entry, user string) error {
 	editor, trim := t.NewPolicyEditor(&pb.Caller{Name: user}, nil), replication.PolicyChange{IsTrim: true}
+	quotas := t.NewQuotaLedger(t.Charges.Accounts)
 	for entry, err := range t.ScanTree(root, namespace.Walk{Descend: editor.IsChargedFor}) {
 		if err != nil || t.Budget.ExceedsFraction(2) {
-			return err
+			return cmp.Or(err, quotas.Err)
 		} else if !entry.IsFile() || entry.Owner == user {
 			continue
 		}
@@ -160,13 +161,13 @@ func (t *Transaction) withdrawAdditionsBelow(root namespace.Entry, user string) 
 		}
 		content := original.WithoutRulePins()
 		if policy, trimErr := trim.WithdrawAddition(content, user); trimErr == nil && content.GetAddition(user).Replicas > 0 {
-			content.SetSharedPolicy(policy, user, trim)
+			content.SetSharedPolicy(policy, user, trim, quotas)
 			content = t.RestoreRulePins(content, original)
 			t.WriteContent(&content)
 			t.SetReassessOffset(core.ExtentID{Content: content.ID})
 		}
 	}
-	return nil
+	return quotas.Err
 }
 
 // unpinRestoredFiles withdraws the rules' pins at or below root if the restore exceeds the space or a quota, until half of the
