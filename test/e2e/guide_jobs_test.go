@@ -197,11 +197,7 @@ srun() {
 
 func testNodeLocalRecipeOfTheGuide(t *testing.T, user harness.User) {
 	const job = `for node in 0 1; do
-	until [ -d node$node/run-42 ]; do kill -0 $! || exit 1; sleep 0.1; done
-done
-until [ $(depotfs uploads ls /local-disks/42 | grep -c 'of attempt 7.0') = 2 ]; do kill -0 $! || exit 1; sleep 0.1; done
-for node in 0 1; do
-	mkdir node$node/run-42/plt1.temp && echo $node > node$node/run-42/plt1.temp/rank$node && mv node$node/run-42/plt1{.temp,}
+	mkdir -p node$node/run-42/plt1.temp && echo $node > node$node/run-42/plt1.temp/rank$node && mv node$node/run-42/plt1{.temp,}
 done
 echo 0 > status && mv status run-42.done && wait $!`
 	shell := newGuideShell(t, user)

@@ -26,6 +26,7 @@ func TestPublicationCheck(t *testing.T) {
 		"half-deleted output":                testHalfDeletedOutputStaysIncomplete,
 		"kept part":                          testKeptPartReplacesNothing,
 		"unchanged part joins a new version": testUnchangedPartJoinsANewVersion,
+		"part that is being written again":   testPartThatIsBeingWrittenAgainJoinsNothing,
 		"part moved in before its watch":     testPartMovedInBeforeItsWatch,
 		"part of an ordinary directory":      testPartOfAnOrdinaryDirectoryIsStaged,
 		"part of a closed run":               testPartOfAClosedRunStaysIncomplete,
@@ -233,4 +234,19 @@ func testSuspendedPartIsNotEmpty(t *testing.T, user harness.User) {
 	require.NoError(t, watches[1].Process.Signal(syscall.SIGCONT))
 	succeed()
 	first.requireExitCodes(map[string]int{"plt1": 3, "plt2/rank0": 0, "plt2/rank1": 0})
+}
+
+func testPartThatIsBeingWrittenAgainJoinsNothing(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/rewritten-part"), newWatchedRun(t, user, "/rewritten-part")
+	_, succeed := startParts("job-1", first, second)
+	first.renameIntoPlace("plt1", "rank0", "old")
+	second.renameIntoPlace("plt1", "rank1", "old")
+	succeed()
+	require.NoError(t, os.Remove(first.untilFile))
+	require.NoError(t, os.Remove(second.untilFile))
+	_, succeed = startParts("job-2", first, second)
+	second.writeAndStage("plt1.temp/rank1")
+	first.renameIntoPlace("plt1", "rank0", "new")
+	succeed()
+	first.requireWhole("plt1", map[string]string{"rank0": "old", "rank1": "old"})
 }

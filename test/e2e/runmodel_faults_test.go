@@ -243,7 +243,7 @@ func (m *runModel) injectFault() error {
 	case choice == 6:
 		m.logEvent("suspend watch %d for %v", host, 4*pause)
 		process := m.watches[host].Process
-		m.hasScanGap = m.hasScanGap || host > 0
+		m.hasScanGap = m.hasScanGap || host > 0 && 4*pause > 2*time.Second // with the period of the scans, that can be a gap
 		require.NoError(m.t, process.Signal(syscall.SIGSTOP))
 		if m.random.IntN(2) == 0 {
 			time.Sleep(4 * pause)

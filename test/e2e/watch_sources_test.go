@@ -20,6 +20,8 @@ func TestEndOfAWatchHidesNothing(t *testing.T) {
 		"killed watch":           testKilledWatchLeavesItsDirectoryUnfinished,
 		"deleted directory":      testPartlySavedDirectoryStaysUnfinished,
 		"deleted file":           testDeletedUnsavedFileIsWithdrawn,
+		"renamed directory":      testRenamedDirectoryIsWithdrawn,
+		"file of a killed job":   testDeletedFileOfAKilledJobIsWithdrawn,
 		"lone file":              testLoneFileOfAFailedJobIsUnfinished,
 		"incomplete output":      testQuietWatchNamesIncompleteOutputs,
 		"emptied directory":      testEmptiedDirectoryDoesNotReturn,
@@ -70,6 +72,32 @@ func testDeletedUnsavedFileIsWithdrawn(t *testing.T, user harness.User) {
 	run.deleteEntries("plt1/unsaved")
 	run.endWatch(watch)
 	run.requireWhole("plt1", map[string]string{"saved": "plt1/saved"})
+}
+
+func testRenamedDirectoryIsWithdrawn(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/renamed-directory")
+	watch := run.startWatch()
+	savePartOfDirectory(run)
+	run.changeWithinOneScan(watch, func() {
+		run.renameEntry("plt1", "results")
+		run.deleteEntries("results/unsaved")
+	})
+	run.endWatch(watch)
+	run.requireWhole("results", map[string]string{"saved": "plt1/saved"})
+	run.runGet("").RequireExitCode(0)
+}
+
+func testDeletedFileOfAKilledJobIsWithdrawn(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/killed-lock")
+	watch := run.startWatch()
+	savePartOfDirectory(run)
+	killCommand(t, watch)
+	watch = run.startWatch()
+	run.waitForScan()
+	run.deleteEntries("plt1/unsaved")
+	run.waitForScan()
+	run.endWatch(watch)
+	run.runGet("").RequireExitCode(0)
 }
 
 func testQuietWatchNamesIncompleteOutputs(t *testing.T, user harness.User) {

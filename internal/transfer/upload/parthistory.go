@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -35,6 +36,8 @@ type partHistory struct {
 	directories map[string]bool
 	// scanStart and listingStart are those of the last scan and listing that have ended.
 	scanStart, listingStart time.Time
+	// firstListingStart is that of the first listing, which may precede the first scan.
+	firstListingStart time.Time
 	// gapEnd is when a directory was last found changed after more than maxScanGap without either.
 	gapEnd time.Time
 }
@@ -72,10 +75,11 @@ func (w *watch) recordHistory(entry *localsource.Entry, o *output) {
 		}
 	} else if entry.IsDir() {
 		coveredTime := h.scanStart
-		if coveredTime.IsZero() {
-			coveredTime = w.outputs.attemptStart.Add(-w.clockOffset)
-		} else if h.directories[entry.RelativePath] {
+		attemptStart := w.outputs.attemptStart.Add(-w.clockOffset)
+		if h.directories[entry.RelativePath] && (!h.scanStart.IsZero() || h.firstListingStart.Sub(attemptStart) < maxScanGap) {
 			coveredTime = h.getCoveredTime()
+		} else if coveredTime.IsZero() {
+			coveredTime = attemptStart
 		}
 		if time.Since(coveredTime) > maxScanGap && !entry.ChangeTime().Before(w.outputs.attemptStart) {
 			h.gapEnd = time.Now()
@@ -86,30 +90,38 @@ func (w *watch) recordHistory(entry *localsource.Entry, o *output) {
 }
 
 // listDuringStalls stands in for the scans while they are slow, or wait for the cluster.
-func (h *partHistory) listDuringStalls(ctx context.Context, tree *localsource.Tree) {
-	for wait.Sleep(ctx, stallListingInterval) == nil {
+func (h *partHistory) listDuringStalls(ctx context.Context, tree *localsource.Tree, rules outputRules) {
+	for start := time.Now(); ; start = time.Now() {
 		var coveredTime time.Time
 		var directories []string
 		h.edit(func() {
-			if coveredTime = h.getCoveredTime(); !h.scanStart.IsZero() && time.Since(h.scanStart) > stallListingInterval {
+			if coveredTime = h.getCoveredTime(); time.Since(h.scanStart) > stallListingInterval {
 				directories = slices.Collect(maps.Keys(h.directories))
 			}
 		})
-		start := time.Now()
-		for _, relativePath := range directories {
-			h.listDirectory(tree, relativePath, coveredTime)
+		isFirst := coveredTime.IsZero()
+		if isFirst {
+			directories, coveredTime = []string{""}, start
 		}
-		if len(directories) > 0 {
-			h.edit(func() { h.listingStart = start })
+		for _, relativePath := range directories {
+			h.listDirectory(tree, rules, relativePath, coveredTime, isFirst)
+		}
+		h.edit(func() {
+			if len(directories) > 0 {
+				h.listingStart, h.firstListingStart = start, cmp.Or(h.firstListingStart, start)
+			}
+		})
+		if wait.Sleep(ctx, stallListingInterval) != nil {
+			return
 		}
 	}
 }
 
-// listDirectory records each subdirectory that may have appeared after coveredTime.
-func (h *partHistory) listDirectory(tree *localsource.Tree, relativePath string, coveredTime time.Time) {
+// listDirectory records each output that may have appeared after coveredTime, and descends into each other directory that is new.
+func (h *partHistory) listDirectory(tree *localsource.Tree, rules outputRules, relativePath string, coveredTime time.Time, isNew bool) {
 	changedSince := tree.ConvertTime(coveredTime)
 	directory, err := tree.Lookup(relativePath)
-	if localsource.IsAbsent(err) || err == nil && directory.ChangeTime().Before(changedSince) {
+	if localsource.IsAbsent(err) || err == nil && !isNew && directory.ChangeTime().Before(changedSince) {
 		return
 	}
 	var children []os.DirEntry
@@ -117,19 +129,20 @@ func (h *partHistory) listDirectory(tree *localsource.Tree, relativePath string,
 		children, err = os.ReadDir(directory.Path)
 	}
 	for _, child := range children {
-		if !child.IsDir() {
+		childPath := path.Join(relativePath, child.Name())
+		var isKnown bool
+		if h.edit(func() { isKnown = h.directories[childPath] }); isKnown || !child.IsDir() {
 			continue
 		}
-		childPath := path.Join(relativePath, child.Name())
-		if entry, err := tree.Lookup(childPath); err == nil && !entry.ChangeTime().Before(changedSince) {
-			h.edit(func() {
-				if name := trimTemporarySuffix(childPath); !h.directories[childPath] && h.unsealed[name] == (groupKey{}) {
-					h.unsealed[name] = groupKey{}
-				}
-			})
+		name := trimTemporarySuffix(childPath)
+		rule, _ := rules.matchName(name, true)
+		if entry, err := tree.Lookup(childPath); err == nil && rule == nil {
+			h.listDirectory(tree, rules, childPath, coveredTime, true)
+		} else if err == nil && !entry.ChangeTime().Before(changedSince) {
+			h.edit(func() { h.unsealed[name] = cmp.Or(h.unsealed[name], groupKey{}) })
 		}
 	}
-	if err != nil || time.Since(coveredTime) > maxScanGap {
+	if h.edit(func() { h.directories[relativePath] = true }); err != nil || time.Since(coveredTime) > maxScanGap {
 		h.recordGap()
 	}
 }

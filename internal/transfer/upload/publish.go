@@ -97,7 +97,9 @@ func (p *pipeline) readSignal(c *candidate, end runEnd) {
 	c.isComplete, c.sealedPath = p.outputs.isComplete(c.output, end), p.sealedPaths[c.name]
 	c.isInherited = end != runIsComplete && p.outputs.isInherited(c.output)
 	c.isFromAttempt = p.outputs.isFromAttempt(c.output)
-	c.isAwaited = p.awaitedNames[c.name] && end != runFailed
+	// A temporary name shows that the job is writing this part again, so the published one must not join the new version.
+	c.isAwaited = p.awaitedNames[c.name] && end != runFailed &&
+		!slices.ContainsFunc(temporarySuffixes, func(suffix string) bool { return p.outputs.bySource[c.name+suffix] != nil })
 	c.mayBeHalfDeleted = end != runIsComplete && (end != runSucceeded || !c.isFromAttempt) && c.newestChange.Before(p.outputs.watchStart) &&
 		slices.ContainsFunc(c.entries, func(entry *localsource.Entry) bool { return entry.IsDir() && entry.WriteTime().After(c.newestWrite) })
 	c.seal = &pb.Seal{

@@ -107,7 +107,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 	if state.watch != nil && state.outputs.hasParts {
 		listingCtx, stopListing := context.WithCancel(ctx)
 		defer stopListing()
-		go state.history.listDuringStalls(listingCtx, state.tree)
+		go state.history.listDuringStalls(listingCtx, state.tree, state.outputs.outputRules)
 	}
 	var earlier Result // of the sessions that have failed
 	for isWaiting := false; ; isWaiting = true {

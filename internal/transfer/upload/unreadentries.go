@@ -44,7 +44,7 @@ func (d *declarations) confirmListed(entry *localsource.Entry) {
 }
 
 // withdrawVanished takes back the declarations of the entries that are still absent. Those in a
-// directory that has vanished with only a part of it saved stay, and keep that part unfinished.
+// directory that has vanished with only a part of it saved stay, and keep that part unfinished, unless a watch has seen it move.
 func (p *pipeline) withdrawVanished() error {
 	isGone := func(relativePath string) bool {
 		_, err := p.tree.Lookup(relativePath)
@@ -56,7 +56,7 @@ func (p *pipeline) withdrawVanished() error {
 		for isGone(localsource.GetParent(outermost)) {
 			outermost = localsource.GetParent(outermost)
 		}
-		if _, isKnown := isPartlySaved[outermost]; !isKnown && outermost != relativePath {
+		if _, isKnown := isPartlySaved[outermost]; !isKnown && outermost != relativePath && (p.watch == nil || !p.watch.names.isMoved[outermost]) {
 			remotes, err := p.reader.StatPaths(p.ctx, []string{p.getRemotePath(outermost)}, false)
 			if err != nil {
 				return err

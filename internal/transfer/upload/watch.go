@@ -159,6 +159,7 @@ func (w *watch) reportHints() {
 // recordChange reports whether entry is in an output.
 func (w *watch) recordChange(entry *localsource.Entry) bool {
 	o, isMarker := w.outputs.findOutput(entry.RelativePath, entry.IsDir())
+	w.recordMove(entry, o != nil)
 	if w.recordHistory(entry, o); isMarker {
 		w.signaled = append(w.signaled, strings.TrimSuffix(entry.RelativePath, markerSuffix))
 	} else if o == nil {
