@@ -9,3 +9,4 @@ A staged entry has a mode of its own, which a `chmod` of its final path did not 
 
 The staged versions of a command's root are found once, by a seek in each ancestor. A recursive batch shrinks by their number, so thousands of parts stay within the work limit.
 A `chmod` opens a staged entry only if a `chmod` had chosen its mode. One that is private because its source is stays so.
+A recursive one first walks the staged versions for the entries without a published counterpart, so a publication between two batches hides none from it.

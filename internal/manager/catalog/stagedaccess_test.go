@@ -1,10 +1,13 @@
 package catalog_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -115,4 +118,28 @@ func TestPublishedFileIsLimitedByAPredecessorThatArrivedDuringItsUpload(t *testi
 	p.mustSaveFile(newTextUpdate(p.getStagedPath("/run/chk"), "second"))
 	p.requireSeal(published, "/run/chk", seal)
 	require.False(t, p.isPublic("/run/chk"))
+}
+
+func TestRecursiveChmodAndChownReachStagedFilesThatThePublishedVersionLacks(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	s.addGroup("flash", "alice")
+	p := s.startWatch("disk", "job", 0, 0)
+	p.publish("/run/plt", "data=1")
+	files := []string{"data=2"}
+	for rank := range core.BatchLimit { // more than one batch
+		files = append(files, fmt.Sprintf("rank%d=2", rank))
+	}
+	seal := p.stage("/run/plt", files...)
+
+	request := &pb.ChangeAccessRequest{Path: []byte("/run/plt"), Group: new("flash"), ModeChanges: []*pb.ModeChange{{ClearBits: 0o007}}, Recursive: true}
+	for hasMore := true; hasMore; hasMore = len(request.GetCursor()) > 0 {
+		result := p.MustPropose(t.Context(), &pb.Command{Caller: &pb.Caller{Name: "alice"}, Operation: &pb.Command_ChangeAccess{ChangeAccess: request}})
+		request.Cursor = result.GetChangeAccess().GetNextCursor()
+	}
+	p.requireSeal(published, "/run/plt", seal)
+	for _, file := range files {
+		entry := p.getEntry("/run/plt/" + strings.TrimSuffix(file, "=2"))
+		require.Equal(t, []any{"flash", uint32(0o640)}, []any{entry.Group, entry.Attributes.GetMode()}, file)
+	}
 }

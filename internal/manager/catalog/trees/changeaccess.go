@@ -43,9 +43,14 @@ func (t *Transaction) ChangeAccess(request *pb.ChangeAccessRequest) (*pb.ChangeA
 		}
 		return &pb.ChangeAccessResponse{Entries: 1}, changeAccess(root)
 	}
-	mayList := func(directory namespace.Entry) (bool, error) { return t.Access.MayRead(directory), nil }
-	response := &pb.ChangeAccessResponse{}
-	for entry, err := range t.ScanTree(root, namespace.Walk{Start: string(request.GetCursor()), Descend: mayList}) {
+	response, start := &pb.ChangeAccessResponse{}, string(request.GetCursor())
+	if root.IsDirectory() && !strings.HasPrefix(start, root.SortKey()) && !t.PredatesFormat(6) { // first, since a publication moves them into root
+		if response.NextCursor, err = t.changeAddedEntries(root, stagedRoots, request); err != nil || response.NextCursor != nil {
+			return response, err
+		}
+		start = ""
+	}
+	for entry, err := range t.ScanTree(root, namespace.Walk{Start: start, Descend: t.mayListDirectory}) {
 		if err != nil {
 			return nil, err
 		}
@@ -66,6 +71,10 @@ func (t *Transaction) ChangeAccess(request *pb.ChangeAccessRequest) (*pb.ChangeA
 		}
 	}
 	return response, nil
+}
+
+func (t *Transaction) mayListDirectory(directory namespace.Entry) (bool, error) {
+	return t.Access.MayRead(directory), nil
 }
 
 // checkAccessChange rejects a request that the caller may not make for any entry.

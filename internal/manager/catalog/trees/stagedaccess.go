@@ -1,10 +1,12 @@
 package trees
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/filemode"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -29,6 +31,37 @@ func (t *Transaction) listStagedVersions(entry namespace.Entry) (versions []name
 		}
 	}
 	return versions, nil
+}
+
+// changeAddedEntries is one batch of a recursive request for the entries of stagedRoots that the directory root lacks.
+// It returns a nil cursor once all are changed.
+func (t *Transaction) changeAddedEntries(root namespace.Entry, stagedRoots []namespace.Entry, request *pb.ChangeAccessRequest) (nextCursor []byte, _ error) {
+	start, entryCount := string(request.GetCursor()), 0
+	index := slices.IndexFunc(stagedRoots, func(staged namespace.Entry) bool { return exnode.IsWithin(strings.TrimSuffix(start, "/"), staged.Path) })
+	if index < 0 { // that version may have been published or discarded
+		index, start = 0, ""
+	}
+	for _, stagedRoot := range stagedRoots[index:] {
+		for staged, err := range t.ScanTree(stagedRoot, namespace.Walk{Start: start, Descend: t.mayListDirectory}) {
+			if entryCount++; err != nil {
+				return nil, err
+			} else if entryCount > core.BatchLimit/2 {
+				return []byte(staged.SortKey()), nil
+			}
+			relativePath := strings.TrimPrefix(staged.Path[len(stagedRoot.Path):], "/")
+			final, _, err := t.GetDescendant(root, relativePath)
+			if err == nil && final.Attributes.GetType() != staged.Attributes.GetType() && (t.MayModify(root.Owner) || t.MayModify(staged.Owner)) {
+				final = staged.WithMode(applyModeChanges(staged.Attributes.GetMode(), staged.IsDirectory(), request.GetModeChanges()))
+				final.Group = request.GetGroup()
+				err = t.changeStagedAccess([]namespace.Entry{staged}, "", final, request)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		start = ""
+	}
+	return nil, nil
 }
 
 // changeStagedAccess follows a chmod or chown that has resulted in final, which is at relativePath below the root of stagedRoots.
