@@ -41,3 +41,19 @@ func TestSuccessClosesTheRunOfAnotherUserOnlyIfItHasContinuedIt(t *testing.T) {
 		require.Equal(t, test.expectedUnfinished == nil, closure.GetIncompleteCount() == 1, name)
 	}
 }
+
+func TestClosureOmitsNamesFromDirectoriesThatTheCallerMayNotList(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	failed := s.startWatch("disk", "first", 0, 0)
+	failed.stage("/run/plt", "a=1")
+	failed.stage("/run/private/plt", "a=1")
+	s.mustSetMode("/run", 0o777, "")
+	s.mustSetMode("/run/private", 0o700, "")
+	failed.closeUpload(true)
+	s.AdvanceTime(time.Second)
+
+	closure := s.switchUser("bob").startPublisher("/run", "disk", &pb.RunRequest{AttemptId: []byte("second"), IsWatch: true}).requireFinish(runClosed)
+	require.EqualValues(t, 2, closure.GetIncompleteCount())
+	require.Equal(t, [][]byte{[]byte("/run/.plt.~incomplete~")}, closure.GetIncompletePaths())
+}

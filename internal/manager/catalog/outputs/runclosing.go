@@ -337,7 +337,11 @@ func (c *runCloser) keepIncompleteOutput(staged namespace.Entry) error {
 		staged.Path, staged.Above = kept.Path, parent.Self
 		return cmp.Or(c.MoveToTrash(staged, true), c.DeleteEmptyStagingDirectory(directory))
 	}
-	c.recordIncomplete(kept.Path)
+	if access := c.NewAccess(c.Caller); c.PredatesFormat(6) || access.IsOwner(staged.Owner) || access.MayRead(parent) {
+		c.recordIncomplete(kept.Path)
+	} else { // the caller must not learn its name
+		c.closure.IncompleteCount++
+	}
 	_, name := core.SplitPath(kept.Path)
 	moved, err := c.RelinkEntry(staged, parent, name)
 	if err != nil {
