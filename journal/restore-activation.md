@@ -17,7 +17,7 @@ Both commands now only stage the catalog. The running manager starts the epoch o
 | Question | Chosen | Rejected |
 |---|---|---|
 | Who decides | The running manager, in the mode of a storage fault, so it renews leases while it waits | The command, waiting for depots: nothing renews meanwhile, and the start can still be days later |
-| What a majority is | Most depots of most sites. Exactly half counts if it includes the first by name or ID | One depot of each site: two majorities then share a site, but no depot. A strict majority: an even partition would always need `--force` |
+| What a majority is | Most depots of most sites. Exactly half of the sites count if they include the first by name; for depots, see the [depot quorum](depot-quorum.md) | One depot of each site: two majorities then share a site, but no depot. A strict majority: an even partition would always need `--force` |
 | Where the promise is stored | Its own file | `epoch.json`: an activation that fails halfway would fence the frees of the working catalog |
 | A working group that only depots reach | Each depot asks its managers' `/readyz`, and two sites refuse the activation | A flag in heartbeat replies: each election would resend the cluster's information to every depot |
 | Revocations that arrive late | Repeated during the hold, on the word of two sites. A depot's needs most sites, or two lenders could make the pool give up every replica | Suspending on the word of one: a single lender could lock out any user |

@@ -75,24 +75,40 @@ func listUnregisteredDepots(entries []directory.Entry, table *catalog.DepotTable
 	return records, nonemptyIDs
 }
 
-// forgetDepots forgets the depots that are gone now and were in previous, and returns those that are gone now.
-// The delay lets the command that drains a depot see that it has finished. It also updates which depots are absent.
-func (m *manager) forgetDepots(ctx context.Context, previous []uint32, startedAt time.Time) (gone []uint32) {
-	view := m.catalog.OpenLocalView()
-	isHeld, err := view.IsHeld()
-	command, isNodeOnline := &pb.ForgetDepotsCommand{}, map[string]bool{} // a node with a new disk has a new depot ID
-	for _, entry := range m.resolver.Directory.ListOnline() {
-		isNodeOnline[entry.NodeName] = true
-	}
+// newAbsenceCommand returns the changes of [catalog.Depot.Absent] that are due.
+func (m *manager) newAbsenceCommand(view *catalog.View, startedAt time.Time) *pb.ForgetDepotsCommand {
+	command := &pb.ForgetDepotsCommand{}
 	// A depot must stop counting before the next repair window's failures, but only on heartbeats that others have sent since.
 	heardAfter := time.Now().Add(-max(view.Settings().RepairWindow/2, 2*depotquorum.GetSilenceLimit(m.quorum.GetSet())))
+	// A drained depot must stop counting before it is switched off, but its heartbeats may be needed while others are silent.
+	areOthersOnline := !slices.ContainsFunc(view.Depots().List(), func(depot catalog.Depot) bool {
+		return !depot.Absent && !depot.Draining && m.resolver.Directory.Get(depot.ID).IsOffline()
+	})
 	for _, depot := range view.Depots().List() {
 		switch isHeard := m.quorum.HasHeard(depot, heardAfter); {
+		case depot.Draining && view.GetDepotUsage(depot.Number).Replicas == 0:
+			if !depot.Absent && areOthersOnline {
+				command.AbsentDepotNumbers = append(command.AbsentDepotNumbers, uint32(depot.Number))
+			}
 		case isHeard && depot.Absent:
 			command.ReturnedDepotNumbers = append(command.ReturnedDepotNumbers, uint32(depot.Number))
 		case !isHeard && !depot.Absent && startedAt.Before(heardAfter) && m.resolver.Directory.Get(depot.ID).IsOffline():
 			command.AbsentDepotNumbers = append(command.AbsentDepotNumbers, uint32(depot.Number))
 		}
+	}
+	return command
+}
+
+// forgetDepots forgets the depots that are gone now and were in previous, and returns those that are gone now.
+// The delay lets the command that drains a depot see that it has finished. It also updates which depots are absent.
+func (m *manager) forgetDepots(ctx context.Context, previous []uint32, startedAt time.Time) (gone []uint32) {
+	view := m.catalog.OpenLocalView()
+	isHeld, err := view.IsHeld()
+	command, isNodeOnline := m.newAbsenceCommand(view, startedAt), map[string]bool{} // a node with a new disk has a new depot ID
+	for _, entry := range m.resolver.Directory.ListOnline() {
+		isNodeOnline[entry.NodeName] = true
+	}
+	for _, depot := range view.Depots().List() {
 		entry := m.resolver.Directory.Get(depot.ID)
 		hasExpired := time.Since(entry.OfflineSince) > max(depot.MaxLease, view.Settings().RepairWindow)
 		// A held catalog may need what such a depot holds, although it lists none of it.

@@ -37,6 +37,7 @@ func (n *runningNode) runManager(ctx context.Context) error {
 			return err
 		}
 		defer config.Listener.Close()
+		config.Listener = newAnnouncingListener(config.Listener, n.lock) // an activation may precede the first Accept
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ type runningNode struct {
 	config    Config
 	dialer    transport.Dialer
 	listener  net.Listener
+	lock      *os.File // nil on a read-only disk
 	logger    *slog.Logger
 	// unsavedCredentials is the renewed bundle that dialer uses, until it is stored.
 	unsavedCredentials []byte
@@ -56,7 +58,7 @@ func (d Directory) Run(ctx context.Context, config Config, logger *slog.Logger) 
 	self := dialer.Credentials.Identity
 	logger.Info("node starting", "role", self.Role, "name", self.Name, "site", self.Site, "address", config.Address)
 	defer logger.Info("node stopped")
-	n := &runningNode{directory: d, config: config, dialer: dialer, listener: newAnnouncingListener(listener, lock), logger: logger}
+	n := &runningNode{directory: d, config: config, dialer: dialer, listener: newAnnouncingListener(listener, lock), lock: lock, logger: logger}
 	serve := n.runDepot
 	if config.Role == identity.RoleManager {
 		serve = n.runManager

@@ -107,3 +107,22 @@ func TestRestoreOfABackupFromBeforeTheGrowthWaitsForTheNewSites(t *testing.T) {
 	c.Command("depot", "run", "--dir", directories[0]).Start()
 	putMarkerFile(c, "/restored")
 }
+
+func TestDrainedSitesDoNotCountTowardTheQuorum(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Managers: 1, Replicas: 1})
+	depots := c.Depots()
+	waitForSiteCount := func(expected int) {
+		harness.WaitUntil(t, fmt.Sprintf("a depot knows of %d sites", expected), func() bool {
+			return countKnownSites(string(depots[0].Directory)) == expected
+		})
+	}
+	waitForSiteCount(3)
+
+	c.MustRun("drain", depots[1].Name)
+	c.MustRun("drain", depots[2].Name)
+	waitForSiteCount(1)
+
+	c.MustRun("drain", "--cancel", depots[2].Name)
+	waitForSiteCount(2)
+}

@@ -293,6 +293,7 @@ func (t *transaction) beginCommand(command *pb.Command) error {
 	}
 	if t.PredatesFormat(6) && command.GetFormat() >= 6 {
 		t.Format, t.CommandFormat = 6, 6
+		t.MarkEmptyDepotsAbsent()
 		return t.DeleteDanglingTrashRecords()
 	}
 	return nil

@@ -28,6 +28,8 @@ func needsConfirmation(command *pb.Command) bool {
 		return false // an admin replaces lost depots with these
 	case *pb.Command_OpenUpload, *pb.Command_UpdateUpload, *pb.Command_Revalidate, *pb.Command_SetChecksums:
 		return false // these save nothing that cannot be computed again
+	case *pb.Command_RecordBackup:
+		return false // that only keeps more data
 	case *pb.Command_StartTask:
 		return command.GetStartTask().GetKind() != pb.TaskKind_TASK_KIND_AUGMENT // like repair, that only adds replicas
 	case *pb.Command_CloseUpload:

@@ -108,3 +108,14 @@ func TestLateHeartbeatsDelayACommandButDoNotFailIt(t *testing.T) {
 		require.NoError(t, <-result)
 	})
 }
+
+func TestBackupIsRecordedWithoutDepots(t *testing.T) {
+	runGuardTest(t, func(t *testing.T, f *guardFixture) {
+		f.hearOnly(nil, 0)
+		require.Error(t, f.guard.Check(time.Now()))
+
+		f.MustPropose(t.Context(), &pb.Command{
+			Caller: &pb.Caller{Name: "admin", Admin: true}, Operation: &pb.Command_RecordBackup{RecordBackup: &pb.RecordBackupRequest{}},
+		})
+	})
+}

@@ -33,12 +33,18 @@ func NewKey[Site ~string](site Site, nodeName string) Key {
 	return Key{Site: string(site), NameHash: binary.BigEndian.Uint32(hash[:])}
 }
 
-// NewSet returns those of depots that are not absent. minSiteCount is k.
+// NewSet returns those of depots that are not absent. minSiteCount is k. If they are at 1 to k - 1 sites, it adds
+// one absent depot of each other site until there are k, so that fewer than k silent sites are no quorum.
 func NewSet(depots []catalog.Depot, minSiteCount int, revision catalog.Revision) *pb.DepotSet {
 	hashesBySite := map[string][]uint32{}
 	for _, depot := range depots {
 		if key := NewKey(depot.Site, depot.NodeName); !depot.Absent {
 			hashesBySite[key.Site] = append(hashesBySite[key.Site], key.NameHash)
+		}
+	}
+	for _, depot := range depots {
+		if key := NewKey(depot.Site, depot.NodeName); len(hashesBySite) > 0 && len(hashesBySite) < minSiteCount && hashesBySite[key.Site] == nil {
+			hashesBySite[key.Site] = []uint32{key.NameHash}
 		}
 	}
 	set := &pb.DepotSet{Revision: uint64(revision), MinSiteCount: uint32(minSiteCount)}
@@ -51,24 +57,20 @@ func NewSet(depots []catalog.Depot, minSiteCount int, revision catalog.Revision)
 	return set
 }
 
-// isTrueForMajority reports whether condition holds for over half of items, or for half of them including the first.
-// Any two such sets intersect. It also returns the items for which condition is false.
-func isTrueForMajority[T any](items []T, condition func(T) bool) (_ bool, rest []T) {
-	rest = slices.DeleteFunc(slices.Clone(items), condition)
-	return 2*len(rest) < len(items) || 2*len(rest) == len(items) && len(rest) > 0 && condition(items[0]), rest
-}
-
-// FindQuorum reports whether condition holds for most depots at most sites of set, and at k sites unless there are fewer.
-// So k - 1 lost sites are no quorum. An empty set has none. missingSites are those that do not count.
+// FindQuorum reports whether condition holds for over half of the depots at most sites of set, and at k sites unless there are fewer.
+// So k - 1 lost sites are no quorum. Half of the sites count if they include the first, so any two quorums intersect.
+// An empty set has none. missingSites are those that do not count.
 func FindQuorum(set *pb.DepotSet, condition func(Key) bool) (isQuorum bool, missingSites []string) {
-	isMajority, rest := isTrueForMajority(set.GetSites(), func(site *pb.DepotSet_Site) bool {
-		isMajority, _ := isTrueForMajority(site.GetNameHashes(), func(hash uint32) bool { return condition(Key{site.GetName(), hash}) })
-		return isMajority
-	})
-	for _, site := range rest {
-		missingSites = append(missingSites, site.GetName())
+	sites := set.GetSites()
+	for _, site := range sites {
+		rest := slices.DeleteFunc(slices.Clone(site.GetNameHashes()), func(hash uint32) bool { return condition(Key{site.GetName(), hash}) })
+		if 2*len(rest) >= len(site.GetNameHashes()) {
+			missingSites = append(missingSites, site.GetName())
+		}
 	}
-	return isMajority && len(set.GetSites())-len(rest) >= min(int(set.GetMinSiteCount()), len(set.GetSites())), missingSites
+	siteCount := len(sites) - len(missingSites)
+	isMajority := 2*siteCount > len(sites) || 2*siteCount == len(sites) && siteCount > 0 && missingSites[0] != sites[0].GetName()
+	return isMajority && siteCount >= min(int(set.GetMinSiteCount()), len(sites)), missingSites
 }
 
 // GetSilenceLimit returns how long a heartbeat supports a manager, and so how long an activation waits after a promise.

@@ -30,10 +30,10 @@ func isQuorum(sites string, minSiteCount int, mask uint) bool {
 	return found
 }
 
-func TestExactlyOneOfTwoComplementarySetsOfDepotsIsAMajority(t *testing.T) {
+func TestTwoComplementarySetsOfDepotsAreNeverBothAQuorum(t *testing.T) {
 	for _, sites := range []string{"a", "ab", "aab", "abc", "aabbcc", "aaabcd", "dcbaaaab"} {
 		for mask := range uint(1) << len(sites) {
-			require.NotEqual(t, isQuorum(sites, 1, mask), isQuorum(sites, 1, ^mask), "sites %s, mask %b", sites, mask)
+			require.False(t, isQuorum(sites, 1, mask) && isQuorum(sites, 1, ^mask), "sites %s, mask %b", sites, mask)
 		}
 	}
 	require.False(t, isQuorum("aaaabc", 1, 0b001111))
@@ -47,4 +47,21 @@ func TestFewerThanKSitesAreNoQuorum(t *testing.T) {
 		}
 	}
 	require.True(t, isQuorum("ab", 3, 0b11))
+}
+
+func TestHalfOfTheSitesMayBeAQuorumButNotHalfOfTheirDepots(t *testing.T) {
+	for mask := range uint(1) << 6 {
+		require.Equal(t, bits.OnesCount(mask) > 3 || bits.OnesCount(mask) == 3 && mask&1 == 1, isQuorum("abcdef", 3, mask), "mask %b", mask)
+		require.Equal(t, bits.OnesCount(mask) > 3, isQuorum("aaaaaa", 1, mask), "mask %b", mask)
+	}
+}
+
+func TestAbsentDepotsDoNotTakeTheSetBelowKSites(t *testing.T) {
+	depots := newDepots("abcde")
+	for absentCount, expectedSiteCount := range []int{5, 4, 3, 3, 3, 0} {
+		for index := range absentCount {
+			depots[index].Absent = true
+		}
+		require.Len(t, NewSet(depots, 3, 1).GetSites(), expectedSiteCount, "%d absent depots", absentCount)
+	}
 }

@@ -29,7 +29,7 @@ type Depot struct {
 	// Forgotten means that the depot is gone and lists no replica. Its row stays, so that its number is not reused.
 	Forgotten      bool
 	forgottenEpoch uint64
-	// Absent means that the depot has been silent for long, so that it does not count toward a quorum of the depots.
+	// Absent means that the depot has been silent for long or is drained, so that it does not count toward a quorum of the depots.
 	Absent bool
 }
 
@@ -197,6 +197,16 @@ func (t *Transaction) SetDepotsAbsent(numbers []uint32, isAbsent bool) {
 	for _, number := range numbers {
 		if depot, found := t.depots.Get(core.DepotNumber(number)); found {
 			depot.Absent = isAbsent
+			t.WriteDepot(depot)
+		}
+	}
+}
+
+// MarkEmptyDepotsAbsent converts format 5, which did not record which depots have left. Repair has delisted
+// the replicas of those. The others lose the mark with their next heartbeats.
+func (t *Transaction) MarkEmptyDepotsAbsent() {
+	for _, depot := range t.depots.List() {
+		if depot.Absent = t.GetDepotUsage(depot.Number).Replicas == 0; depot.Absent {
 			t.WriteDepot(depot)
 		}
 	}
