@@ -20,6 +20,8 @@ func TestLostFileLooksLikeNoCopyOfItsSource(t *testing.T) {
 	require.Equal(t, computeETag("content"), c.listPage("").Contents[0].ETag)
 	modTime, err := strconv.ParseFloat(c.mustSend("HEAD", "plot", "").header.Get("X-Amz-Meta-Mtime"), 64)
 	require.NoError(t, err)
+	c.mustSend("PUT", "undated", "content")
+	c.mustSend("PUT", "with-time", "content", "X-Amz-Meta-Mtime", "1000.5")
 
 	cluster.Kill(cluster.SelectNodes(func(node localcluster.Node) bool { return strings.HasPrefix(node.Name, "depot") })...)
 	harness.WaitUntil(t, "the listing shows the loss", func() bool { return c.listPage("").Contents[0].ETag == zeroETag })
@@ -27,4 +29,14 @@ func TestLostFileLooksLikeNoCopyOfItsSource(t *testing.T) {
 		header := c.mustSend("HEAD", "plot", "").header
 		return header.Get("ETag") == zeroETag && header.Get("X-Amz-Meta-Mtime") == fmt.Sprintf("%d.000000000", int64(modTime)-1)
 	})
+	for key, isExpected := range map[string]func(float64) bool{
+		"undated":   func(seconds float64) bool { return seconds > modTime-2 },
+		"with-time": func(seconds float64) bool { return seconds == 999 },
+	} {
+		harness.WaitUntil(t, "a HEAD shows the masked time of "+key, func() bool {
+			header := c.mustSend("HEAD", key, "").header
+			seconds, _ := strconv.ParseFloat(header.Get("X-Amz-Meta-Mtime"), 64)
+			return header.Get("ETag") == zeroETag && isExpected(seconds)
+		})
+	}
 }

@@ -68,8 +68,11 @@ func (s Store) maskIfLost(ctx context.Context, entry client.Entry) (client.Entry
 		return entry, err
 	}
 	masked := client.Entry{File: entry.File}
-	sourceTime, _ := strconv.ParseFloat(decodeObject(entry).Headers["x-amz-meta-mtime"], 64) // 0 if its S3 client has sent none
-	masked.ModTime, masked.Metadata = time.Unix(max(int64(sourceTime)-1, 0), 0), nil
+	sourceTime := entry.ModTime.Unix()
+	if seconds, err := strconv.ParseFloat(entry.Metadata[headerKeyPrefix+"x-amz-meta-mtime"], 64); err == nil {
+		sourceTime = int64(seconds)
+	}
+	masked.ModTime, masked.Metadata = time.Unix(sourceTime-1, 0), nil
 	masked.Checksums, masked.HasLateMD5 = exnode.Checksums{MD5: placeholderETag}, false
 	return masked, nil
 }
