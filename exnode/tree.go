@@ -81,11 +81,17 @@ func (f File) IsPlaceholder() bool {
 // as a file or as a directory. No listing has it.
 func (f File) IsUnknownName() bool { return f.IsPlaceholder() && f.Owner == "" }
 
-// A version has at least two digits, unlike most of the backups that "cp --backup" makes of a file with a leading dot.
-var keptNamePattern = regexp.MustCompile(`(?:^|/)\.[^/]+\.~(?:\d{2,}|incomplete(?:-\d+)?|unclosed-[0-9a-f]+)~(?:/|$)`)
+var (
+	keptNamePattern     = regexp.MustCompile(`(?:^|/)\.[^/]+\.~(?:\d+|incomplete(?:-\d+)?|unclosed-[0-9a-f]+)~(?:/|$)`)
+	numberedNamePattern = regexp.MustCompile(`\.~\d+~$`)
+)
+
+// HasNumberedName reports whether name ends in .~N~. Other programs use such names too, as "cp --backup" does,
+// so a listing in place omits only an entry to which the catalog has itself given one.
+func HasNumberedName(name string) bool { return numberedNamePattern.MatchString(name) }
 
 // HasKeptName reports whether an element of relativePath is the name of a replaced, incomplete or unclosed version, such as .NAME.~incomplete~.
-// A listing in place omits such an entry, because its reader would take that for a part of the tree. A lookup finds it.
+// A listing in place omits such an entry, because its reader would take that for a part of the tree, but see [HasNumberedName]. A lookup finds it.
 func HasKeptName(relativePath string) bool {
 	return strings.Contains(relativePath, ".~") && keptNamePattern.MatchString(relativePath)
 }

@@ -5,4 +5,4 @@
 - **Cause:** Only a leading dot hid them, which fsspec ignores.
 - **Fix:** Listings in place omit such names. A lookup still finds them, past the name cache.
 - **Test:** `TestListingInPlaceOmitsKeptVersionsThatALookupFinds`, `TestMountDistinguishesReplacements`.
-- **Cost:** A user's own file of such a name is hidden too.
+- **Cost:** A user's own `.NAME.~incomplete~` or `.NAME.~unclosed-ID~` is hidden too.

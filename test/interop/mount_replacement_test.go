@@ -65,11 +65,11 @@ func TestMountDistinguishesReplacements(t *testing.T) {
 		harness.RequireFileContent(t, mount.directory+"/raced", originals["small"])
 	})
 	t.Run("kept version", func(t *testing.T) {
-		cluster.ForTest(t).MustRun("put", source+"/first", "/run/kept/.first.~41~")
+		cluster.ForTest(t).MustRun("put", source+"/first", "/run/kept/.first.~incomplete~")
 		entries, err := os.ReadDir(mount.directory + "/kept")
 		require.NoError(t, err)
 		require.Empty(t, entries)
-		require.NoError(t, sampledata.CompareContents(source+"/first", mount.directory+"/kept/.first.~41~"))
+		require.NoError(t, sampledata.CompareContents(source+"/first", mount.directory+"/kept/.first.~incomplete~"))
 	})
 	t.Run("ctime", func(t *testing.T) {
 		startTime := time.Now()

@@ -41,3 +41,30 @@ func TestOverwriteKeepsAnOnlyCopyAfterAnS3Move(t *testing.T) {
 		require.Len(t, partial.listAllPages(url.Values{"prefix": {"42/." + name + ".~"}}), expectedCount, name)
 	}
 }
+
+func TestKeptVersionsDifferFromNumberedBackups(t *testing.T) {
+	t.Parallel()
+	user, source := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1}).User, t.TempDir()
+	c := newBucketClient(t, user.StartGateway(), "runs")
+	partial := newBucketClient(t, user.StartGateway("--partial"), "runs")
+	c.mustSend("PUT", "", "")
+	for _, name := range []string{"a", "b"} {
+		require.NoError(t, os.WriteFile(source+"/"+name, []byte("only copy"), 0o644))
+	}
+	user.MustRun("put", source, "/runs/42", "--remove-source")
+	for _, key := range []string{"42/a", "42/b", "42/.profile.~12~"} {
+		c.mustSend("PUT", key, "new")
+	}
+	keptKeys := partial.listPage("prefix=42/.").decodeKeys(t)[:2]
+	user.MustRun("mv", "/runs/"+keptKeys[1], "/runs/42/.renamed.~13~")
+	c.requireKeys("", "42/.profile.~12~", "42/.renamed.~13~", "42/a", "42/b")
+
+	for _, key := range []string{"42/a", "42/b", "42/.renamed.~13~", "42/.profile.~12~"} {
+		c.send("DELETE", "", "").requireErrorCode("BucketNotEmpty")
+		c.mustSend("DELETE", key, "")
+	}
+	partial.requireKeys("", keptKeys[0])
+	partial.send("DELETE", "", "").requireErrorCode("BucketNotEmpty")
+	c.mustSend("DELETE", "", "")
+	user.MustRun("trash", "restore", "/runs/"+keptKeys[0])
+}

@@ -229,7 +229,7 @@ func (l *listing) appliesFilter(entry catalog.Entry) bool {
 }
 
 func (l *listing) isHidden(entry catalog.Entry) bool {
-	return entry.IsStagingDirectory() && !l.request.GetIncludeStaged() || l.request.GetInPlace() && exnode.HasKeptName(entry.Name)
+	return entry.IsStagingDirectory() && !l.request.GetIncludeStaged() || l.request.GetInPlace() && exnode.HasKeptName(entry.Name) && (entry.IsKeptVersion || !exnode.HasNumberedName(entry.Name))
 }
 
 func (l *listing) isSelected(entry catalog.Entry) bool {

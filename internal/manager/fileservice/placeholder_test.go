@@ -165,16 +165,16 @@ func TestAbsentPathThatAnUploadMayYetDeclareIsAPlaceholder(t *testing.T) {
 }
 
 func TestListingInPlaceOmitsKeptVersionsThatALookupFinds(t *testing.T) {
-	f, keptPaths := newFixture(t), []string{"/run/.a.~41~/rows", "/run/.b.~incomplete-2~", "/run/.c.~unclosed-0f~"}
+	f, keptPaths := newFixture(t), []string{"/run/.a.~incomplete~/rows", "/run/.b.~incomplete-2~", "/run/.c.~unclosed-0f~"}
 	f.declareNames("/run").closeUpload()
 	f = f.declareNames("/run")
-	for _, path := range append(keptPaths, "/run/.profile.~1~", "/run/a.~41~") {
+	for _, path := range append(keptPaths, "/run/.profile.~12~", "/run/a.~41~") {
 		require.Empty(t, f.saveFile(catalogtest.NewFile(path, 1)).GetErrorMessage())
 		_, err := f.service.Stat(f.ctx, &pb.StatRequest{Path: []byte(path), InPlace: true})
 		require.NoError(t, err)
 	}
-	require.Equal(t, []string{"/run/.profile.~1~", "/run/a.~41~"}, f.listSortKeys(&pb.ListRequest{Path: []byte("/run"), Recursive: true, InPlace: true}))
-	require.Equal(t, keptPaths[:1], f.listSortKeys(&pb.ListRequest{Path: []byte("/run/.a.~41~"), InPlace: true}))
+	require.Equal(t, []string{"/run/.profile.~12~", "/run/a.~41~"}, f.listSortKeys(&pb.ListRequest{Path: []byte("/run"), Recursive: true, InPlace: true}))
+	require.Equal(t, keptPaths[:1], f.listSortKeys(&pb.ListRequest{Path: []byte("/run/.a.~incomplete~"), InPlace: true}))
 	require.Subset(t, f.listSortKeys(&pb.ListRequest{Path: []byte("/run"), Recursive: true}), keptPaths)
 }
 

@@ -2859,7 +2859,8 @@ type EntryRecord struct {
 	AccessChangeTimeUnixNanos int64                  `protobuf:"fixed64,21,opt,name=access_change_time_unix_nanos,json=accessChangeTimeUnixNanos,proto3" json:"access_change_time_unix_nanos,omitempty"` // as in File
 	HasProvisionalGroup       bool                   `protobuf:"varint,50,opt,name=has_provisional_group,json=hasProvisionalGroup,proto3" json:"has_provisional_group,omitempty"`                        // the entry has a temporary name, and gets the group of its final name at the rename
 	Output                    *OutputRecord          `protobuf:"bytes,100,opt,name=output,proto3" json:"output,omitempty"`
-	RunUploadId               uint64                 `protobuf:"varint,101,opt,name=run_upload_id,json=runUploadId,proto3" json:"run_upload_id,omitempty"` // has saved the file outside an output, so the file is unfinished while its directory has that run's mark
+	RunUploadId               uint64                 `protobuf:"varint,101,opt,name=run_upload_id,json=runUploadId,proto3" json:"run_upload_id,omitempty"`       // has saved the file outside an output, so the file is unfinished while its directory has that run's mark
+	IsKeptVersion             bool                   `protobuf:"varint,600,opt,name=is_kept_version,json=isKeptVersion,proto3" json:"is_kept_version,omitempty"` // the catalog has named the entry .NAME.~VERSION~; unset before format 6
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -3018,6 +3019,13 @@ func (x *EntryRecord) GetRunUploadId() uint64 {
 		return x.RunUploadId
 	}
 	return 0
+}
+
+func (x *EntryRecord) GetIsKeptVersion() bool {
+	if x != nil {
+		return x.IsKeptVersion
+	}
+	return false
 }
 
 type DirectoryRecord struct {
@@ -5474,7 +5482,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	" \x01(\bR\tforgotten\x12'\n" +
 	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\x12\x16\n" +
 	"\x06absent\x18\f \x01(\bR\x06absent\x12#\n" +
-	"\rdrain_reasons\x18\r \x01(\rR\fdrainReasons\"\xca\x05\n" +
+	"\rdrain_reasons\x18\r \x01(\rR\fdrainReasons\"\xf3\x05\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -5499,7 +5507,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x1daccess_change_time_unix_nanos\x18\x15 \x01(\x10R\x19accessChangeTimeUnixNanos\x122\n" +
 	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\x120\n" +
 	"\x06output\x18d \x01(\v2\x18.depotfs.v1.OutputRecordR\x06output\x12\"\n" +
-	"\rrun_upload_id\x18e \x01(\x04R\vrunUploadId\"\xd1\x06\n" +
+	"\rrun_upload_id\x18e \x01(\x04R\vrunUploadId\x12'\n" +
+	"\x0fis_kept_version\x18\xd8\x04 \x01(\bR\risKeptVersion\"\xd1\x06\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +

@@ -50,6 +50,8 @@ type Entry struct {
 	ModeSource uint32 // a checksum of that upload's Source
 	// HasProvisionalGroup means that the entry has a temporary name, and gets the wider group of its final name only by the rename.
 	HasProvisionalGroup bool
+	// IsKeptVersion means that the catalog, and no user, has named the entry .NAME.~VERSION~.
+	IsKeptVersion bool
 	// Output is nil for most entries. It must not be modified.
 	Output *pb.OutputRecord
 	// RunUpload is the run_upload_id of a [pb.EntryRecord].
@@ -171,6 +173,7 @@ func NewEntry(record *pb.EntryRecord) Entry {
 		ModeSource:      record.GetModeSource(),
 
 		HasProvisionalGroup: record.GetHasProvisionalGroup(),
+		IsKeptVersion:       record.GetIsKeptVersion(),
 		Output:              record.GetOutput(),
 		RunUpload:           core.UploadID(record.GetRunUploadId()),
 		RestoreRevision:     core.Revision(record.GetRestoreRevision()),
@@ -205,6 +208,7 @@ func (t *Transaction) EncodeEntry(entry Entry) *pb.EntryRecord {
 
 		ArrivalTimeUnixNanos: entry.ArrivalTimeUnixNanos, AccessChangeTimeUnixNanos: entry.AccessChangeTimeUnixNanos,
 		HasProvisionalGroup: entry.HasProvisionalGroup,
+		IsKeptVersion:       entry.IsKeptVersion,
 		Output:              entry.Output,
 		RunUploadId:         uint64(entry.RunUpload),
 		RestoreRevision:     uint64(entry.RestoreRevision),

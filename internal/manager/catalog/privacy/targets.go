@@ -24,6 +24,8 @@ type Target struct {
 	Unlinked *namespace.Entry // what was at path until this command took over its extents, or nil
 
 	MissingParents []namespace.Entry // between ancestor and path, as CreateParents will create them
+
+	isKeptVersion bool // for the entry that is attached
 }
 
 // FindTarget looks up a canonical path. If it is unused, the caller must be allowed to create it.
@@ -119,6 +121,7 @@ func (t *Transaction) AttachEntry(entry namespace.Entry, destination Target) err
 		return err
 	}
 	t.WriteMoveTombstone(entry, parent)
+	entry.IsKeptVersion = destination.isKeptVersion || entry.IsKeptVersion && name == entry.Name
 	moved, err := t.RelinkEntry(entry, parent, name)
 	if err == nil {
 		t.RecordArrival(moved)
@@ -152,9 +155,11 @@ func (t *Transaction) FindVersionTarget(entry namespace.Entry) (Target, error) {
 		nameIndex := strings.LastIndexByte(stem, '/') + 1
 		stem = stem[:nameIndex] + "." + stem[nameIndex:]
 	}
-	return t.findUnusedTarget(func(index uint64) string {
+	target, err := t.findUnusedTarget(func(index uint64) string {
 		return appendSuffix(stem, ".~"+strconv.FormatUint(uint64(entry.Revision)+index, 10)+"~")
 	})
+	target.isKeptVersion = !t.PredatesFormat(6)
+	return target, err
 }
 
 // findUnusedTarget tries formatPath with each index from zero on. The command's work limit bounds the search.
