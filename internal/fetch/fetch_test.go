@@ -496,3 +496,16 @@ func TestLateRequestForAnUnlistedExtentDoesNotMoveToAnAvoidedSite(t *testing.T) 
 		}
 	})
 }
+
+func TestUnlistedRangeFailsSoonIfOnlyAnAvoidedSiteAnswers(t *testing.T) {
+	for _, behavior := range []fetchtest.Behavior{{IsPaused: true}, {IsUnreachable: true}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.extent = f.StoreExtent(0, f.data[:100], f.Depots[1:3]...)
+			f.SetBehavior(behavior, f.Depots[2])
+			requested, startedAt := &Range{Extent: f.extent, Buffer: make([]byte, 100), AvoidedSites: []exnode.Site{"site-1"}, IsUnlisted: true}, time.Now()
+			f.fetcher.Fetch(t.Context(), []*Range{requested})
+			require.ErrorIs(t, requested.Err, ErrMissing)
+			require.Less(t, time.Since(startedAt), testTimeout/2)
+		})
+	}
+}

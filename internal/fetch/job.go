@@ -60,6 +60,9 @@ func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
 	for _, requested := range ranges {
 		added := &task{Range: *requested, origin: requested}
 		added.Length, added.Timeout = requested.getLength(), cmp.Or(requested.Timeout, fetcher.config.Timeout)
+		if requested.IsUnlisted {
+			added.Timeout = min(added.Timeout, maxUnlistedTimeout)
+		}
 		j.tasks = append(j.tasks, added)
 		j.unstartedBytes.Add(added.Length)
 	}

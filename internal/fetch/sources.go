@@ -16,6 +16,8 @@ const (
 	costJitter = 0.1
 	// recentSectionCount exceeds the streams of any link.
 	recentSectionCount = 1 << 13
+	// maxUnlistedTimeout is short, because the reader waits for an unlisted range before it asks for the listed one, which has more sources.
+	maxUnlistedTimeout = 5 * time.Second
 )
 
 // source is a depot that can be asked for an extent, and the key to ask with.
