@@ -169,7 +169,9 @@ func (t *outputTable) removeOutput(o *output) {
 func (t *outputTable) recordEntry(o *output, entry *localsource.Entry, changedAt time.Time) {
 	if inode := entry.GetIdentity().Inode; entry.RelativePath == o.source {
 		if o.rule.signal == signalNext && o.source == o.name && (inode != o.rootInode || entry.Size() < o.rootSize) {
-			t.successors.recordStart(o, entry.WriteTime())
+			// A rename within the tick of the last write leaves no later ctime, so no file that has taken another's place counts.
+			isMovedIn := entry.ChangeTime().After(entry.ModTime()) || !entry.IsDir() && o.rootInode != 0 && inode != o.rootInode
+			t.successors.recordStart(o, entry.WriteTime(), isMovedIn)
 		}
 		if o.rootSize = entry.Size(); inode != o.rootInode {
 			o.hasArrived, o.rootInode = t.hasScanned, inode

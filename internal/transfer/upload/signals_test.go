@@ -56,13 +56,16 @@ func listCompleteOutputs(p *pipeline, end runEnd) (names []string) {
 	return names
 }
 
-// applyWrite appends to the file NAME, creates the directory "NAME/", or does what "NAME:truncate" or "NAME:remove" says.
+// applyWrite appends to the file NAME, creates the directory "NAME/", or does what "NAME:truncate", "NAME:replace" or "NAME:remove" says.
 func applyWrite(t *testing.T, directory, write string) {
 	name, action, _ := strings.Cut(directory+"/"+write, ":")
 	require.NoError(t, os.MkdirAll(path.Dir(name), 0o755))
 	switch {
 	case action == "truncate":
 		require.NoError(t, os.Truncate(name, 0))
+	case action == "replace":
+		replacement := t.TempDir() + "/replacement"
+		require.NoError(t, errors.Join(os.WriteFile(replacement, nil, 0o644), os.Rename(replacement, name)))
 	case action == "remove": // it keeps the inode in use
 		require.NoError(t, os.Rename(name, t.TempDir()+"/removed"))
 	case !strings.HasSuffix(name, "/"):
@@ -86,6 +89,7 @@ func TestSignalsCompleteOutputs(t *testing.T) {
 		{"next:r*.#", "| r0.1 r0.2 r1.1", runGoesOn, ""},
 		{"next:c#", "| c0 c1 c0", runGoesOn, ""},
 		{"next:c#", "| c0 c1 c0:truncate", runGoesOn, "c1"},
+		{"next:c#", "| c0 c1 c0:replace", runFailed, ""},
 		{"next:c#", "| c0/a c1/a c0:remove c0/a", runGoesOn, "c1"},
 		{"next:c#", "| c1 c2 c3 c1", runFailed, "c2"},
 		{"next:c#.*", "| c1.h5 c2.h5 c1.png c1.png:truncate", runFailed, ""},

@@ -45,9 +45,10 @@ func (s successorTable) recordWrite(group *outputGroup) {
 	s.frontiers[group.key.seriesKey] = frontier
 }
 
-// recordStart takes an output whose source was created or truncated at startedAt.
-func (s successorTable) recordStart(o *output, startedAt time.Time) {
-	if key := getRewriteKey(o); s.seenNames[o.name] && startedAt.After(s.rewrites[key].startedAt) {
+// recordStart takes an output whose source was created or truncated at startedAt. If isMovedIn, it may instead have
+// been renamed into place, as by a tool that compresses finished steps, which says nothing about the job.
+func (s successorTable) recordStart(o *output, startedAt time.Time, isMovedIn bool) {
+	if key := getRewriteKey(o); s.seenNames[o.name] && !isMovedIn && startedAt.After(s.rewrites[key].startedAt) {
 		s.rewrites[key] = outputRewrite{o.group.key, startedAt}
 	}
 	s.seenNames[o.name] = true

@@ -184,6 +184,9 @@ func (w *watch) recordGone(relativePath string, isDirectory bool) {
 		if o.changeCount++; o.source != o.name {
 			w.signaled = append(w.signaled, o.name)
 		}
+		if o.rule.signal == signalNext && w.tree.FindFile(o.source) != nil { // another file has taken its place, which is no rewrite
+			delete(w.outputs.successors.seenNames, o.source)
+		}
 		w.forgetOutput(o)
 		w.outputs.removeOutput(o)
 	} else if o != nil {
