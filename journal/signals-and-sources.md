@@ -11,6 +11,16 @@ Groups were ordered by their newest write. An append to an old step, a sidecar, 
 | A lower counter counts if its file has not grown | A `touch` or an edit of an attribute completes it |
 | **A lower counter counts if a known name of the same form is seen created again or truncated** | Chosen. A rewrite that fits between two scans is missed, which only delays a publication |
 
+A rewrite to the same size between two scans stays open. A changed first extent would show it, but an append to an HDF5 file or an edit of an attribute changes that too, and would complete a half-written step.
+
+## An inherited version with fewer files
+
+| Option | Result |
+|---|---|
+| Fail | Every later job of the chain exits 6 |
+| Declare it whole if no directory has changed after its newest file | An interrupted `cp -r` of the published version to scratch has the same times, and would replace the whole by a part |
+| **Leave it incomplete, and close the run** | Chosen |
+
 ## The guide's flags
 
 A model read each code's source. No real code was run.

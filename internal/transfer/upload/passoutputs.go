@@ -7,7 +7,6 @@ import (
 	"iter"
 	"path"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 
@@ -133,9 +132,8 @@ func (p *pass) dropKeptLeftovers(changed []*candidate) (remaining []*candidate, 
 	for _, c := range changed {
 		isKept := false
 		for number := 1; !isKept && !c.isComplete && c.isInherited && p.outputs.isLeftover(c.output); number++ {
-			directory, name := path.Split(p.getPublishedPath(c.output))
-			keptPath := directory + "." + name + strings.Replace(fmt.Sprintf(".~incomplete-%d~", number), "-1~", "~", 1)
-			if len(name) > exnode.MaxNameLength/2 { // its kept name may be shortened
+			keptPath := formatKeptPath(p.getPublishedPath(c.output), number)
+			if len(path.Base(c.name)) > exnode.MaxNameLength/2 { // its kept name may be shortened
 				break
 			} else if err := p.compareOutputs([]*candidate{c}, func(*candidate) string { return keptPath }, rereadReplicas); err != nil {
 				return nil, err

@@ -55,6 +55,8 @@ type candidate struct {
 	unstaged []*localsource.Entry
 	// awaitsShards means that the shares of other shards have kept it from sealing.
 	awaitsShards bool
+	// isWithheld is the result of mustWithhold.
+	isWithheld bool
 	// isPrepared means that a shard has committed its directories and discarded its stale entries, and must compare it again.
 	isPrepared bool
 	err        error
@@ -333,8 +335,9 @@ func (p *pipeline) sealOutput(c *candidate) error {
 	}
 	if len(c.unstaged) > 0 || c.awaitsShards || c.result == outputPublished {
 		return nil
-	} else if c.mayBeHalfDeleted && c.compared[0].remote.entryCount > part.GetEntryCount() {
-		return nil // an earlier watch has staged the entries that it has lost
+	} else if isWithheld, err := p.mustWithhold(c); isWithheld || err != nil {
+		c.isWithheld = isWithheld
+		return err
 	} else if err := p.relateToPredecessor(c); err != nil {
 		return err
 	} else if !c.isPrepared {

@@ -147,6 +147,8 @@ func (w *watch) recordSealResult(c *candidate) {
 		c.mustStage, c.needsReplicas, c.publishedWrite, w.partsUpdatedAt = false, false, c.newestWrite, time.Time{}
 		w.moveOutput(c.output, c.result)
 		w.recordSealed(c.output)
+	case c.isWithheld:
+		c.retryAt = time.Now().Add(refusalDelay)
 	case c.awaitsShards && len(c.unstaged) == 0:
 		c.retryAt = time.Now().Add(c.getShardPollDelay())
 	}
