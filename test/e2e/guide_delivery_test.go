@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
@@ -26,6 +27,7 @@ var (
 	deliveryFirstSeed = flag.Uint64("delivery-first-seed", 0, "the first of those seeds")
 	deliveryMinAge    = flag.Duration("delivery-min-age", time.Second, "their --min-age; a step of the simulation takes three times as long")
 	deliveryPython    = flag.String("delivery-python", "", "an interpreter with the depotfs package, h5py and pandas, for the guide's notebook")
+	deliveryLossCount = flag.Int("delivery-lost-sites", 1, "the number of sites that each fault kills")
 	deliveryUsesWAN   = flag.Bool("delivery-wan", false, "give the sites the addresses of bench/wan")
 )
 
@@ -208,7 +210,7 @@ func (s *deliveryScenario) startSubscriber(index int) {
 	s.subscribers[index] = shell.startInBackground(strings.Replace(recipe, "#!/bin/sh\n", "#!/bin/sh\n"+recordingAnalysis+"\n", 1))
 }
 
-// injectFaults keeps one site down most of the time, kills a subscriber every three seconds on average, and keeps the notebook running.
+// injectFaults keeps sites down most of the time, kills a subscriber every three seconds on average, and keeps the notebook running.
 func (s *deliveryScenario) injectFaults() {
 	time.Sleep(200 * time.Millisecond)
 	for index, subscriber := range s.subscribers {
@@ -224,8 +226,13 @@ func (s *deliveryScenario) injectFaults() {
 			s.Start(s.killedNodes...)
 			s.killedNodes, s.nextSiteFaultAt = nil, time.Now().Add(3*time.Second)
 		} else {
-			site := s.Sites()[s.random.IntN(len(s.Sites()))]
-			s.killedNodes = slices.DeleteFunc(s.Nodes(), func(node localcluster.Node) bool { return node.Site != site })
+			var sites []exnode.Site
+			for len(sites) < *deliveryLossCount {
+				if site := s.Sites()[s.random.IntN(len(s.Sites()))]; !slices.Contains(sites, site) {
+					sites = append(sites, site)
+				}
+			}
+			s.killedNodes = slices.DeleteFunc(s.Nodes(), func(node localcluster.Node) bool { return !slices.Contains(sites, node.Site) })
 			s.Kill(s.killedNodes...)
 			s.recordEvent("site killed")
 		}
