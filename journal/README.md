@@ -56,7 +56,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | Send each byte once, and let other sites pull it | [replication topology](replication-topology.md), [late binding](late-binding.md), [write path trials](write-path-trials.md), [extents in order](extents-in-order.md), [many sites](many-sites.md) |
 | Spread an upload over a site's hosts | [spreading](spreading.md), [forgetting a brief rate](forgetting-a-brief-rate.md) |
 | Size streams from the measured queue | [link layer](link-layer.md), [upload streams](upload-streams.md), [stream limit](stream-limit.md), [many clients](many-clients.md), [forty sites on one machine](forty-sites-on-one-machine.md) |
-| Publish outputs on a declared signal | [the publication check](publication-check.md), [staged outputs](staged-outputs.md), [declared outputs in the client](declared-outputs-in-the-client.md), [short outputs](short-outputs.md), [signals and sources](signals-and-sources.md) |
+| Publish outputs on a declared signal | [the publication check](publication-check.md), [run histories](run-histories.md), [staged outputs](staged-outputs.md), [declared outputs in the client](declared-outputs-in-the-client.md), [short outputs](short-outputs.md), [signals and sources](signals-and-sources.md) |
 | Abandoned: infer outputs from names, inodes and times | [watch](watch.md), [finished outputs](finished-outputs.md), [output versions](output-versions.md) |
 | Read the source once, and wait for no MD5 | [source reads](source-reads.md), [md5 on demand](md5-on-demand.md), [whole file checksums](whole-file-checksums.md) |
 | Re-read the replicas before a repeated `put` skips a file | [put rerun](put-rerun.md) |

@@ -54,7 +54,7 @@ One check sampled a count again after it had matched, and one paused watch got a
 
 | | Finding | State |
 |---|---|---|
-| 1 | With `--part` and one file for each rank, a failed job left complete checkpoints unpublished if one part lagged, at times only some files of a group | [Fixed](bugs/failed-part-blocks-outputs-of-late-parts.md). None in 29 later runs with a forced failure. A part that is killed is a [known issue](../docs/known-issues.md) |
+| 1 | With `--part` and one file for each rank, a failed job left complete checkpoints unpublished if one part lagged, at times only some files of a group | [Fixed](bugs/failed-part-blocks-outputs-of-late-parts.md). None in 29 later runs with a forced failure. A part that is killed is a [known issue](../README.md#known-issues) |
 | 2 | About 6 s after one or two sites failed, the leader purged 13 to 18 items of the trash, although five large sites with ample space were online. The items that were missed had a pinned replica at the full site | **Open.** [A fix](bugs/brief-penalty-purges-the-trash.md) delays the purge for sites that have failed to answer, but it happened twice more |
 | 3 | The guide said that the files of a `next` group are published together. They appear one by one, and a listing of a live run often has only some | The manual says so |
 

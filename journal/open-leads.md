@@ -1,9 +1,38 @@
 # Open bugs and leads
 
-[Known issues](../docs/known-issues.md) lists the open bugs that have been reproduced, and the files in [bugs](bugs) and [suspected bugs](suspected-bugs.md) say why each is open.
+[Known issues](../README.md#known-issues) lists the open bugs that have been reproduced, and the files in [bugs](bugs) and [suspected bugs](suspected-bugs.md) say why each is open.
 What other programs do by themselves is in [a table of its own](../docs/analysis.md#other-programs).
 
 This page lists the rest. Developers and testers (all models) named these leads. None has a test, and each comes from reading the code unless it says otherwise.
+
+## Left by fixes
+
+Each is a case that the fix of a bug in [bugs](bugs) does not cover. Those that could lose data or answer wrongly come first.
+
+| Lead | Why it is open |
+|---|---|
+| `cp` over an older step counts as a rolling checkpoint, so `next` can publish a half-written step | The two look the same |
+| A job that adds tiles to the removed `next` steps of an earlier job replaces them. They stay as `.NAME.~VERSION~` | A restarted job must be able to rewrite such a step |
+| Without `x-amz-meta-mtime`, only its ETag shows that an object is lost, so `aws s3 sync` takes it for a copy | An old time made clean-ups by age delete it |
+| A clean-up by `Last-Modified` can delete the placeholder of a new file that has an old mtime | Its time follows its source's |
+| `policy set --retention never` marks no symlink or directory, and not a file whose plain `put` overtakes the task | Not attempted |
+| A symlink that is moved after a restore loses its protection as an only copy | Not attempted |
+| Depots of the fifth release store no set of depots, so a shifting partition during an upgrade may let two groups of managers acknowledge | It ends with the upgrade |
+| A later job that rewrites an ordinary directory with fewer files merges into it, and so does the `import` of one output | Only outputs are replaced |
+| Two sharded jobs with the same local paths look like one, and a sharded `get` into a directory with files can merge a replaced directory (seen) | Not attempted |
+| dask cuts a file that grows after its listing, and zarr 2 on a mount takes an undeclared name for absent | Not attempted |
+| A `chmod` above a rename hides the rename from followers that are behind | Not attempted |
+| `trash ls` shows one page of your entries in another user's item, without saying so. `put` exits 0 when it skips an output with a temporary name | Not attempted |
+| Listings in place hide a user's own `.NAME.~incomplete~` and `.NAME.~unclosed-ID~` | Only numbered versions have a flag |
+| Tasks and uploads show sizes if the private part has left the tree, or is not saved yet | Not attempted |
+| With parts, or a file with an old time, a rewritten output with fewer files makes each job exit 6 | An interrupted `cp -r` looks the same |
+| With the guide's `marker` rows and no `touch`, a killed job leaves no checkpoint to restart from | Nothing says that one is whole |
+| Changes stop if exactly half of the sites are silent, and those include the first by name | The [tie-break](depot-quorum.md) keeps two halves apart |
+| One awaited depot with free space disables overdue purges everywhere, and drains have none | Not attempted |
+| `catalog release` keeps refusing for a depot whose disk was replaced after the backup (seen once) | Not attempted |
+| Two sparse files of 5 EiB pass the first admission, and a killed upload's lost extents block `drain` (each seen once) | Not attempted |
+| A multipart overwrite raises k to the cluster's, and a completion after a depot's loss needs extra quota (each seen once) | Not attempted |
+| In `TestStreamOutlivesLeasesAndReplacesLostReplicas`, one extent of a stream was not registered in 3 minutes (seen once, with the race detector on a saturated machine) | 576 further streams did not repeat it, and the test hid the upload's error |
 
 ## Could lose data
 

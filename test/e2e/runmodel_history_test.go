@@ -22,7 +22,7 @@ import (
 // runmodel_disks_test.go has those changes, and runmodel_commands_test.go the commands.
 
 var (
-	historySeedCount = flag.Uint64("history-seeds", 0, "number of seeds of TestRunHistoriesPublishOnlyWholeVersions")
+	historySeedCount = flag.Uint64("history-seeds", 6, "number of seeds of TestRunHistoriesPublishOnlyWholeVersions")
 	firstHistorySeed = flag.Uint64("first-history-seed", 0, "first seed of TestRunHistoriesPublishOnlyWholeVersions")
 )
 

@@ -184,6 +184,10 @@ func TestStreamOutlivesLeasesAndReplacesLostReplicas(t *testing.T) {
 		_, err := c.PutStream(t.Context(), io.MultiReader(bytes.NewReader(data), input), "/file", client.PutStreamOptions{Options: options})
 		return err
 	})
+	t.Cleanup(func() {
+		_ = output.Close()
+		t.Logf("the stream has registered %d bytes, and ended with %v", registeredBytes.Load(), group.Wait())
+	})
 	harness.WaitUntil(t, "the full extents are registered", func() bool { return registeredBytes.Load() == 8<<20 })
 	time.Sleep(lease + time.Second)
 	cluster.Kill(cluster.Depots()[0])

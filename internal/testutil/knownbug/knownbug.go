@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, isCorrect bool, description string) {
 	t.Helper()
 	if isCorrect {
-		t.Fatalf("the known bug %q did not occur: replace ExpectFailure with an assertion, and update docs/known-issues.md", description)
+		t.Fatalf("the known bug %q did not occur: replace ExpectFailure with an assertion, and update the known issues in README.md", description)
 	}
 	t.Skipf("expected failure: %s", description)
 }
