@@ -20,7 +20,7 @@ const (
 type overdueRepairs struct {
 	snapshot                  *plan.Snapshot
 	belowKAge, lastReplicaAge time.Duration // upper bounds for every extent
-	unloadedSites             []exnode.Site
+	spareSince                map[exnode.Site]time.Time
 	hasOldDamage              bool // an extent has been below k for the part overdueDivisor of the repair window
 	copies                    *Findings
 }
@@ -33,12 +33,25 @@ func (r *Reclaimer) newOverdueRepairs(current *plan.Snapshot) *overdueRepairs {
 		credited.FreeBytes += min(depot.UnlistedBytes, runningBytes[depot.Number])
 		depots = append(depots, &credited)
 	}
-	o := &overdueRepairs{snapshot: current, copies: NewFindings(current), unloadedSites: listSitesWithSpareBandwidth(current)}
+	o := &overdueRepairs{snapshot: current, copies: NewFindings(current), spareSince: r.spareSince}
 	o.copies.Space = plan.NewSpaceMap(depots)
 	if len(listAwaitedSpace(current)) == 0 {
 		o.belowKAge, o.lastReplicaAge = r.getDamageAge(damageBelowK), r.getDamageAge(damageLastReplica)
 	}
 	return o
+}
+
+// recordSpareBandwidth must be called in each pass. A source that is busy with repair is still idle between two copies.
+func (r *Reclaimer) recordSpareBandwidth(current *plan.Snapshot) {
+	spareSince := map[exnode.Site]time.Time{}
+	for _, site := range listSitesWithSpareBandwidth(current) {
+		since, wasSpare := r.spareSince[site]
+		if !wasSpare && r.spareSince != nil {
+			since = time.Now()
+		}
+		spareSince[site] = since
+	}
+	r.spareSince = spareSince
 }
 
 // listSitesWithSpareBandwidth returns the sites that are known to be able to send much faster than they do. An idle site is one.
@@ -64,18 +77,20 @@ func (o *overdueRepairs) addExtent(extent *plan.Extent) {
 	if copyCount <= 0 || extent.IsRemoved {
 		return
 	}
-	belowKAge, lastReplicaAge, hasReadySource := o.belowKAge, o.lastReplicaAge, false
+	belowKAge, lastReplicaAge, spareTime := o.belowKAge, o.lastReplicaAge, time.Duration(0)
 	for _, replica := range extent.Resolved {
 		if entry := o.snapshot.Resolver.Directory.Get(replica.Depot.ID); entry.IsOffline() {
 			outageAge := entry.EarlierDowntime + time.Since(entry.OfflineSince)
 			belowKAge, lastReplicaAge = min(belowKAge, outageAge), min(lastReplicaAge, outageAge)
 		}
-		hasReadySource = hasReadySource || replica.State == exnode.StateVerified && slices.Contains(o.unloadedSites, replica.Depot.Site)
+		if since, isSpare := o.spareSince[replica.Depot.Site]; isSpare && replica.State == exnode.StateVerified {
+			spareTime = max(spareTime, time.Since(since))
+		}
 	}
 	window, targetSites := o.snapshot.View.Settings().RepairWindow, exnode.SubtractSites(o.copies.Space.Sites, sites)
 	o.hasOldDamage = o.hasOldDamage || belowKAge > window/overdueDivisor && len(targetSites) > 0
 	switch {
-	case !hasReadySource:
+	case spareTime <= window/plan.GraceDivisor:
 	case belowKAge > window/overdueDivisor:
 		o.copies.addCopies(copyCount, Shortage{Sites: targetSites, Length: extent.Length})
 	case lastReplicaAge > window/plan.GraceDivisor && copyCount == extent.File.Policy.MinReplicas-1:
