@@ -20,7 +20,7 @@ const (
 type overdueRepairs struct {
 	snapshot                  *plan.Snapshot
 	belowKAge, lastReplicaAge time.Duration // upper bounds for every extent
-	spareSince                map[exnode.Site]time.Time
+	unloadedSites             []exnode.Site
 	hasOldDamage              bool // an extent has been below k for the part overdueDivisor of the repair window
 	copies                    *Findings
 }
@@ -33,25 +33,12 @@ func (r *Reclaimer) newOverdueRepairs(current *plan.Snapshot) *overdueRepairs {
 		credited.FreeBytes += min(depot.UnlistedBytes, runningBytes[depot.Number])
 		depots = append(depots, &credited)
 	}
-	o := &overdueRepairs{snapshot: current, copies: NewFindings(current), spareSince: r.spareSince}
+	o := &overdueRepairs{snapshot: current, copies: NewFindings(current), unloadedSites: listSitesWithSpareBandwidth(current)}
 	o.copies.Space = plan.NewSpaceMap(depots)
 	if len(listAwaitedSpace(current)) == 0 {
 		o.belowKAge, o.lastReplicaAge = r.getDamageAge(damageBelowK), r.getDamageAge(damageLastReplica)
 	}
 	return o
-}
-
-// recordSpareBandwidth must be called in each pass. A source that is busy with repair is still idle between two copies.
-func (r *Reclaimer) recordSpareBandwidth(current *plan.Snapshot) {
-	spareSince := map[exnode.Site]time.Time{}
-	for _, site := range listSitesWithSpareBandwidth(current) {
-		since, wasSpare := r.spareSince[site]
-		if !wasSpare && r.spareSince != nil {
-			since = time.Now()
-		}
-		spareSince[site] = since
-	}
-	r.spareSince = spareSince
 }
 
 // listSitesWithSpareBandwidth returns the sites that are known to be able to send much faster than they do. An idle site is one.
@@ -77,20 +64,18 @@ func (o *overdueRepairs) addExtent(extent *plan.Extent) {
 	if copyCount <= 0 || extent.IsRemoved {
 		return
 	}
-	belowKAge, lastReplicaAge, spareTime := o.belowKAge, o.lastReplicaAge, time.Duration(0)
+	belowKAge, lastReplicaAge, hasReadySource := o.belowKAge, o.lastReplicaAge, false
 	for _, replica := range extent.Resolved {
 		if entry := o.snapshot.Resolver.Directory.Get(replica.Depot.ID); entry.IsOffline() {
 			outageAge := entry.EarlierDowntime + time.Since(entry.OfflineSince)
 			belowKAge, lastReplicaAge = min(belowKAge, outageAge), min(lastReplicaAge, outageAge)
 		}
-		if since, isSpare := o.spareSince[replica.Depot.Site]; isSpare && replica.State == exnode.StateVerified {
-			spareTime = max(spareTime, time.Since(since))
-		}
+		hasReadySource = hasReadySource || replica.State == exnode.StateVerified && slices.Contains(o.unloadedSites, replica.Depot.Site)
 	}
 	window, targetSites := o.snapshot.View.Settings().RepairWindow, exnode.SubtractSites(o.copies.Space.Sites, sites)
 	o.hasOldDamage = o.hasOldDamage || belowKAge > window/overdueDivisor && len(targetSites) > 0
 	switch {
-	case spareTime <= window/plan.GraceDivisor:
+	case !hasReadySource:
 	case belowKAge > window/overdueDivisor:
 		o.copies.addCopies(copyCount, Shortage{Sites: targetSites, Length: extent.Length})
 	case lastReplicaAge > window/plan.GraceDivisor && copyCount == extent.File.Policy.MinReplicas-1:

@@ -37,8 +37,6 @@ type purgerState struct {
 	stalls                   uploadStalls
 	yields                   map[exnode.Site]*purgeYield
 	nextSearchAt, nextScanAt time.Time
-	// spareSince has the sites with bandwidth to spare. The time is zero if that has held since the first pass.
-	spareSince map[exnode.Site]time.Time
 }
 
 // purgeTrash carries out [Reclaimer.decidePurge].
@@ -46,7 +44,6 @@ func (r *Reclaimer) purgeTrash(ctx context.Context, current *plan.Snapshot) erro
 	hasTrash, err := current.View.HasTrash()
 	err = cmp.Or(err, r.purges.advanceReleases(current, current.Space.ReadAt))
 	delayedSites := r.assessPurges(current)
-	r.recordSpareBandwidth(current)
 	// Just after a start, the free space of a depot that has neither sent a heartbeat nor timed out counts as zero.
 	if err != nil || !hasTrash || current.Resolver.CheckDirectoryKnown(current.View) != nil || time.Now().Before(r.nextSearchAt) {
 		return err

@@ -97,11 +97,6 @@ func TestOverdueRepairPurgesNothingWhileItsSourcesAreTheLimit(t *testing.T) {
 	require.Len(t, f.runPurger(purger), 1)
 
 	sendAtRate(1e5)
-	require.Len(t, f.runPurger(purger), 1, "a source is also idle between two copies")
-
-	for site, since := range purger.spareSince {
-		purger.spareSince[site] = since.Add(-repairWindow / 8)
-	}
 	require.Empty(t, f.runPurger(purger))
 }
 
