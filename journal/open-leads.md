@@ -11,6 +11,8 @@ Each is a case that the fix of a bug in [bugs](bugs) does not cover. Those that 
 
 | Lead | Why it is open |
 |---|---|
+| In one run of an independent history check, a live `subscribe` kept a wrong file for 40 s (seen in one of two runs of that seed) | Its history was not kept |
+| A reader's running trim may withdraw that reader's later augment | Two attempts missed the race |
 | `cp` over an older step counts as a rolling checkpoint, so `next` can publish a half-written step | The two look the same |
 | A job that adds tiles to the removed `next` steps of an earlier job replaces them. They stay as `.NAME.~VERSION~` | A restarted job must be able to rewrite such a step |
 | Without `x-amz-meta-mtime`, only its ETag shows that an object is lost, so `aws s3 sync` takes it for a copy | An old time made clean-ups by age delete it |

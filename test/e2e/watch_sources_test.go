@@ -22,6 +22,7 @@ func TestEndOfAWatchHidesNothing(t *testing.T) {
 		"deleted file":           testDeletedUnsavedFileIsWithdrawn,
 		"renamed directory":      testRenamedDirectoryIsWithdrawn,
 		"file of a killed job":   testDeletedFileOfAKilledJobIsWithdrawn,
+		"moved file":             testMovedFileLeavesItsDeletedDirectoryUnfinished,
 		"lone file":              testLoneFileOfAFailedJobIsUnfinished,
 		"incomplete output":      testQuietWatchNamesIncompleteOutputs,
 		"emptied directory":      testEmptiedDirectoryDoesNotReturn,
@@ -98,6 +99,19 @@ func testDeletedFileOfAKilledJobIsWithdrawn(t *testing.T, user harness.User) {
 	run.waitForScan()
 	run.endWatch(watch)
 	run.runGet("").RequireExitCode(0)
+}
+
+func testMovedFileLeavesItsDeletedDirectoryUnfinished(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/moved-file")
+	watch := run.startWatch()
+	savePartOfDirectory(run)
+	run.changeWithinOneScan(watch, func() {
+		run.renameEntry("plt1/saved", "summary")
+		require.NoError(t, os.Rename(run.source+"/plt1", t.TempDir()+"/plt1"))
+	})
+	run.writeStatus("0")
+	watch.Wait().RequireExitCode(6)
+	run.runGet("plt1").RequireExitCode(6)
 }
 
 func testQuietWatchNamesIncompleteOutputs(t *testing.T, user harness.User) {

@@ -38,9 +38,9 @@ func (n *node) Open(requestCtx context.Context, _ uint32) (fs.FileHandle, uint32
 		return nil, 0, n.fileSystem.convertError("open", entry.Path, client.CheckFinished(entry))
 	}
 	if entry.FirstExtents = n.getExtents(requestCtx, entry); len(entry.FirstExtents) == 0 && entry.Size > 0 {
+		n.fileSystem.staleOpenTimes.Add(entry.Path, time.Now()) // first, because the cache may not know of a replacement yet
 		current, err := n.fileSystem.statForCaller(requestCtx, entry.Path)
 		if errors.Is(err, client.ErrNotFound) || err == nil && current.Content != entry.Content {
-			n.fileSystem.staleOpenTimes.Add(entry.Path, time.Now())
 			return nil, 0, syscall.ESTALE // the kernel repeats the lookup and the open, once
 		}
 	}

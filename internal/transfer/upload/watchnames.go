@@ -5,7 +5,6 @@ import (
 	"path"
 	"time"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
 
@@ -25,9 +24,10 @@ type unsavedNames struct {
 	// deletions has the declared and inherited files that have vanished, by directory.
 	deletions map[string]*deletedNames
 	// versions has the last version of each file below the root, and directories the directory of each such version.
-	versions    map[string]fileVersion
-	directories map[fileVersion]string
-	// isMoved has the directories of which a file has appeared in another.
+	versions        map[string]fileVersion
+	directories     map[fileVersion]string
+	directoryInodes map[string]uint64
+	// isMoved has the former paths of the directories that have moved.
 	isMoved map[string]bool
 }
 
@@ -39,7 +39,7 @@ type fileVersion struct {
 
 type deletedNames struct {
 	declared, inherited []string
-	deletedAt           time.Time // of any file in the directory
+	deletedAt           time.Time // of any entry in or below the directory
 }
 
 func newUnsavedNames() unsavedNames {
@@ -47,18 +47,22 @@ func newUnsavedNames() unsavedNames {
 		isSeen: map[string]bool{}, isDeclared: map[string]bool{}, undeclared: map[string]map[string]bool{},
 		isInherited: map[string]bool{}, deletions: map[string]*deletedNames{},
 		versions: map[string]fileVersion{}, directories: map[fileVersion]string{}, isMoved: map[string]bool{},
+		directoryInodes: map[string]uint64{},
 	}
 }
 
-// recordMove takes a new or changed entry. If that is a file which was in another directory, that one has not been deleted.
+// recordMove takes a new or changed entry. If that is a known file whose directory has its inode under another path, that directory has moved.
 func (w *watch) recordMove(entry *localsource.Entry, isInOutput bool) {
 	version, parentPath := fileVersion{entry.GetIdentity().Inode, entry.WriteTime().UnixNano()}, localsource.GetParent(entry.RelativePath)
 	if entry.IsDir() {
 		delete(w.names.isMoved, entry.RelativePath)
+		w.names.directoryInodes[entry.RelativePath] = version.inode
 		return
 	}
-	for former := w.names.directories[version]; former != "" && !exnode.IsWithin("/"+parentPath, "/"+former); former = localsource.GetParent(former) {
+	former, current := w.names.directories[version], parentPath
+	for former != "" && former != current && w.names.directoryInodes[former] == w.names.directoryInodes[current] {
 		w.names.isMoved[former] = true
+		former, current = localsource.GetParent(former), localsource.GetParent(current)
 	}
 	if delete(w.names.directories, version); !isInOutput && parentPath != "" {
 		delete(w.names.directories, w.names.versions[entry.RelativePath])
@@ -91,6 +95,11 @@ func (n *unsavedNames) recordDeletion(relativePath string) {
 		deleted.declared = append(deleted.declared, relativePath)
 	} else if n.isInherited[relativePath] {
 		deleted.inherited = append(deleted.inherited, relativePath)
+	}
+	for ancestor := localsource.GetParent(parentPath); ancestor != ""; ancestor = localsource.GetParent(ancestor) {
+		if pending := n.deletions[ancestor]; pending != nil {
+			pending.deletedAt = deleted.deletedAt
+		}
 	}
 	delete(n.isInherited, relativePath)
 	delete(n.isSeen, relativePath)
