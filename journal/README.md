@@ -93,7 +93,7 @@ Each entry has a problem, every option that was tried with its numbers, and the 
 | Question | Entries |
 |---|---|
 | Where does the time of a delivery go? | [baseline](baseline.md), [delivery timeline](delivery-timeline.md), [delivery timeline redesign](delivery-timeline-redesign.md), [delivery timeline followers](delivery-timeline-followers.md), [delivery timeline final](delivery-timeline-final.md), [one host roofline](one-host-roofline.md) |
-| What did each version reach? | [first release figures](first-release-figures.md), [second release figures](second-release-figures.md), [forty machines](forty-machines.md), [figures before the redesign](figures-before-the-redesign.md), [figures after the redesign](figures-after-the-redesign.md), [final figures](final-figures.md) |
+| What did each version reach? | [cost of format 6](cost-of-format-6.md), [first release figures](first-release-figures.md), [second release figures](second-release-figures.md), [forty machines](forty-machines.md), [figures before the redesign](figures-before-the-redesign.md), [figures after the redesign](figures-after-the-redesign.md), [final figures](final-figures.md) |
 | How are sites emulated? | [local cluster](local-cluster.md), [many host benchmark](many-host-benchmark.md) |
 | Do the promises hold? | [fault run](fault-run.md), [promise check](promise-check.md), [check of rules and tasks](check-of-rules-and-tasks.md), [check of accounts and rates](check-of-accounts-and-rates.md), [last check](last-check.md) |
 | Why is the source not smaller? | [code size](code-size.md), [data path](size-of-the-data-path.md), [downloads](size-of-the-download-code.md), [front ends](size-of-the-front-ends.md), [managers](size-of-managers-and-nodes.md) |
