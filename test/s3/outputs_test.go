@@ -48,7 +48,7 @@ func testWriteInsideAnOutputMakesItAnOrdinaryDirectory(t *testing.T, f fixture) 
 	c.requireKeys("", "plt/b")
 	require.False(t, isOutput())
 	c.mustSend("DELETE", "plt/b", "")
-	c.send("DELETE", "", "").requireError(409, "BucketNotEmpty") // it has the ordinary directory that the last version replaced
+	c.mustSend("DELETE", "", "")
 }
 
 // The store stands for one that the job is still writing. Its metadata fails, so no reader gets to an absent chunk or array.
